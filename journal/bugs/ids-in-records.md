@@ -17,4 +17,6 @@ a patient's row with a figure in it, or a reason to refuse. The next two took th
 Rows with a name in front, whose last column is empty throughout, look like rows that end with a delimiter. Refusing them only if the names count from 1, as R's do, left other names leaking.
 So rows that are wider than their header are always refused, and the message says to end the header with a delimiter too.
 
+The ranking leaked again, and [the header is now found from the table's shape](../table-shapes.md).
+
 With `--skip-bad`, a turn that could not be read left its conversation in, so an answer followed the wrong question. And a merged cell was empty below its first row, which dropped an age from a prompt in silence.

@@ -118,12 +118,12 @@ AS_SENTENCES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         pytest.param('"Private"," Rest."\n"Private"," No pain."\n', id="only quotes"),
         pytest.param("Private, rest.\nPrivate, no pain.\n", marks=AS_SENTENCES),
         pytest.param("Private,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES, id="uneven"),
-        pytest.param("1001,61 years old\n1002,7 years old\n", marks=AS_SENTENCES, id="only between digits"),
-        pytest.param("id,text\nPrivate, fever.\nRest.\nFluids.\nPrivate, rash.\nCream.\n", marks=AS_SENTENCES),
-        pytest.param("Notes\nid,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES),
+        "1001,61 years old\n1002,7 years old\n",
+        "id,text\nPrivate, fever.\nRest.\nFluids.\nPrivate, rash.\nCream.\n",
+        "Notes\nid,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n",
         "id #,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n",
         pytest.param("Befund,Name\nFever.\nRest.\nFluids,Private\nRash.\nCream,Private\n", marks=AS_SENTENCES),
-        pytest.param("id,text\nMRN 17,3 days of fever.\nRest.\nMRN 18,2 days of rash.\nCream.\n", marks=AS_SENTENCES),
+        "id,text\nMRN 17,3 days of fever.\nRest.\nMRN 18,2 days of rash.\nCream.\n",
     ],
 )
 def test_so_is_a_table_of_another_make(tmp_path, table):
@@ -148,10 +148,17 @@ def test_and_one_whose_notes_come_first_or_whose_names_have_signs(tmp_path, sepa
         read(tmp_path, "notes.txt", "\n".join([header, *map(row.format, range(5))]).replace("/", separator))
 
 
-@AS_SENTENCES
-def test_and_one_with_spaces_between_its_columns(tmp_path):
+@pytest.mark.parametrize(
+    "table",
+    [
+        "patient   text\nPrivate   Fever.\nPrivate   Rash.\n",
+        "480210 Private Fever.\n480211 Private Rash.\n",
+        pytest.param("Private   Fever.\nPrivate   Rash.\n", marks=AS_SENTENCES),
+    ],
+)
+def test_and_one_with_spaces_between_its_columns(tmp_path, table):
     with pytest.raises(Refused, match="looks like a table"):
-        read(tmp_path, "notes.txt", "patient   text\nPrivate   Fever.\nPrivate   Rash.\n")
+        read(tmp_path, "notes.txt", table)
 
 
 @pytest.mark.parametrize(

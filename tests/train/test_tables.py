@@ -13,6 +13,7 @@ from transformers import AutoTokenizer
 from exactmerge import Refused
 from exactmerge.cli.main import run
 from exactmerge.train.data.records import read_records
+from tests.train.made_tables import add_hidden_sheet, as_csv, as_workbook
 
 TABLE = 'MRN,Referral text,Dose,Department\n0071,"Süß, ""dry""\ncough",4.50,NA\n0072,=1+1 {Dose},007,None\n'
 PAIR = ("--prompt", "{Referral text} ({Dose})", "--answer", "Department")
@@ -20,6 +21,7 @@ WANTED = [
     {"prompt": 'Süß, "dry"\ncough (4.50)', "completion": "NA"},
     {"prompt": "=1+1 {Dose} (007)", "completion": "None"},
 ]
+TEXT_CELL = '<table:table-cell office:value-type="string"><text:p>{}</text:p>{}</table:table-cell>'
 CHAT = ("--role", "who", "--content", "said", "--roles", "Patient=user,nurse=assistant")
 
 
@@ -230,11 +232,139 @@ def test_an_id_that_became_a_decimal_is_the_same_patient(convert, tmp_path):
     assert not [each for each in values(tmp_path / "test.jsonl") if each in training]
 
 
-def test_an_open_document_is_read(convert, tmp_path):
-    cell = '<table:table-cell office:value-type="string"><text:p>{}</text:p></table:table-cell>'
-    rows = "".join(f"<table:table-row>{cell.format(text)}</table:table-row>" for text in ("note", "cough"))
-    with zipfile.ZipFile(tmp_path / "a.ods", "w") as book:
+def open_document(path, *cells):
+    rows = "".join(f"<table:table-row>{cell}</table:table-row>" for cell in (TEXT_CELL.format("note", ""), *cells))
+    with zipfile.ZipFile(path, "w") as book:
         book.writestr("mimetype", "application/vnd.oasis.opendocument.spreadsheet")
         book.writestr("META-INF/manifest.xml", "<manifest:manifest/>")
         book.writestr("content.xml", f'<office:body><table:table table:name="a">{rows}</table:table></office:body>')
-    assert convert(None, "--text", "note", name="a.ods") == [{"text": "cough"}]
+
+
+def test_an_open_document_is_read_without_its_drawings(convert, tmp_path):
+    box = "<draw:g><draw:line/><draw:frame><draw:text-box><text:p>Ann</text:p></draw:text-box></draw:frame></draw:g>"
+    open_document(tmp_path / "a.ods", TEXT_CELL.format("cough", box), TEXT_CELL.format("rash", ""))
+    assert convert(None, "--text", "note", name="a.ods") == [{"text": "cough"}, {"text": "rash"}]
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        '<table:table-cell table:formula="of:=A1"/>',
+        '<table:table-cell table:formula="of:=1/0" office:value-type="string" office:string-value="" '
+        'calcext:value-type="error"><text:p>#DIV/0!</text:p></table:table-cell>',
+    ],
+)
+def test_an_open_documents_error_is_a_bad_row(convert, tmp_path, cell):
+    open_document(tmp_path / "a.ods", TEXT_CELL.format("cough", ""), cell)
+    assert "row 3: 'note' holds an error" in convert(None, "--text", "note", name="a.ods")
+
+
+def test_a_stray_cell_in_an_open_document_changes_nothing(convert, tmp_path):
+    stray = '<table:table-cell table:number-columns-repeated="16382"/>' + TEXT_CELL.format("x", "")
+    open_document(tmp_path / "a.ods", *[TEXT_CELL.format("cough", "")] * 10_000, TEXT_CELL.format("rash", "") + stray)
+    assert convert(None, "--text", "note", name="a.ods") == [{"text": "cough"}] * 10_000 + [{"text": "rash"}]
+
+
+@pytest.mark.parametrize("cell", ["#NAME?", "=A1"])
+def test_an_error_or_a_formula_without_a_value_is_not_an_empty_cell(convert, cell):
+    book = as_workbook([["Age", "Note"], [61, "cough"], [70, cell]])
+    assert "row 3: 'Note' holds an error" in convert(book, "--text", "{Age} {Note}")
+
+
+def test_a_hidden_sheet_is_read_only_by_its_name(convert):
+    book = as_workbook([["Note (redacted)"], ["cough"]], add_hidden_sheet)
+    assert "no column headed 'Note'" in convert(book, "--text", "Note")
+    assert len(convert(book, "--text", "Note", "--sheet", "Raw")) == 2
+
+
+def test_a_header_may_take_two_rows_and_a_distant_cell_changes_nothing(convert):
+    def merge(book):
+        book.active.merge_cells("A1:B1"), book.active.merge_cells("C1:C2")
+        book.active["XFD20000"] = " "
+
+    rows = [["Patient", "", "Note"], ["MRN", "Age", ""], ["480210", "61", "cough"]]
+    for saved in (as_workbook(rows, merge), as_csv(rows, ",")):
+        assert convert(saved, "--text", "{Age} {Note}") == [{"text": "61 cough"}]
+
+
+def test_the_reading_is_printed_and_two_likely_ones_are_left_to_the_user(convert, capsys):
+    table = "MRN;Dose,mg;Note\n480210;2,5;cough\n480211;1,5;rash\n"
+    assert "both ',' and ';'" in convert(table, "--text", "Note")
+    assert len(convert(table, "--text", "Note", "--delimiter", ";")) == 2
+    assert "header on line 1 and ';' between" in capsys.readouterr().err
+    table = "Note,confidential\nmrn,note\nA0071,cough\n"
+    assert convert(table, "--text", "note", "--header-line", 2) == [{"text": "cough"}]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "Note,Ward 3\nPatient,Text\nPrivate,cough\nPrivate,rash\n",
+        "Note,\nWho,What\nPrivate,\nPrivate,\n",
+        "Note\n480210 Private cough\n480211 Private rash\n",
+        '"No,te"\n"Private,cough"\n',
+        "Note,Who\ncough,Private\nName,Text\nPrivate,rash\n",
+        "No,Note\n1,cough\nNo,Who\n1,Private\n",
+        "Note,MRN\n" + "cough,480210\n" * 5 + "480211,rash\n",
+        'MRN,Note,Who\n480001,"dizzy\nmore,Private\n480002,x\nWound 2",Private\n480003,cough,Private\n',
+        'Note,Ward,More\ncough,A,none\nfall,B,"Wound 2"\nPrivate,Private,daughter\nback"\nrash,A,none\n',
+        pytest.param(
+            "MRN,Who,Note,Ward\n480210,Private,cough,A\n480211,Private, Private,rash\n",
+            marks=pytest.mark.xfail(strict=True, reason="a comma too many and a cell too few make a row that fits"),
+        ),
+    ],
+)
+def test_no_other_column_gets_through(convert, table):
+    found = str(convert(table, "--text", "Note", "--skip-bad"))
+    assert "Private" not in found and "4802" not in found
+
+
+@pytest.mark.parametrize(
+    "letter", ["Dear Dr Lee,\nHe takes 1,000 mg,\nThanks,\nAnn", "Drugs:\n2,5 mg daily\n2019, knee\n1,2 tablets"]
+)
+@pytest.mark.parametrize("other", ["Skin", "61", "480210"])
+def test_a_quoted_letter_is_one_cell(convert, letter, other):
+    for order in (1, -1):
+        table = as_csv([row[::order] for row in (["Note", "More"], [letter, other], ["cough", other])], ",")
+        assert convert(table, "--text", "Note") == [{"text": letter}, {"text": "cough"}]
+
+
+def test_a_number_in_a_broken_turn_does_not_spare_its_conversation(convert):
+    rows = "id,who,said\n1,patient,How many?\n1,nurse,Take\n2 tablets\n"
+    rows += "".join(f"{each},patient,Ow\n{each},nurse,Rest\n" for each in (4, 3, 2))
+    kept = convert(rows, *CHAT, "--chat", "id", "--skip-bad")
+    assert [each["messages"][1]["content"] for each in kept] == ["Rest", "Rest"]
+
+
+def test_a_byte_order_mark_outweighs_the_option_and_a_cut_letter_spoils_only_its_row(convert):
+    assert convert(TABLE.encode("utf-8-sig"), *PAIR, "--encoding", "cp1252") == WANTED
+    cut = TABLE.encode() + b"0073,39 \xc2,1,A\n"
+    assert "line 5: 'Referral text' has" in convert(cut, *PAIR)
+    assert convert(cut, *PAIR, "--skip-bad") == WANTED
+
+
+def test_what_is_no_table_is_called_what_it_is(convert, tmp_path):
+    assert "a web page" in convert("<html><table><tr><td>Note</td></tr>", "--text", "Note", name="a.xls")
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        archive.writestr("a.csv", TABLE)
+    assert "a zip archive" in convert(None, *PAIR, name="a.zip")
+
+
+def test_a_bundle_gives_its_resources_and_an_attachment_has_its_own_charset(convert):
+    attached = {"contentType": "text/plain; charset=windows-1252", "data": base64.b64encode(b"39 \xb0C").decode()}
+    bundle = json.dumps({"resourceType": "Bundle", "type": "searchset", "entry": [{"resource": {"a": attached}}] * 2})
+    assert convert(bundle, "--text", "{from_base64(a.data)}") == [{"text": "39 °C"}] * 2
+    assert "several patients" in convert(bundle, "--text", "{entry[].resource.a.contentType}")
+    assert "not text in UTF-8" in convert(bundle.replace("charset", "x"), "--text", "{from_base64(a.data)}")
+
+
+def test_a_function_takes_decimals_and_an_absent_field_is_no_expression(convert):
+    lines = '{"at": [37.5, 38.50], "Weight (kg)": 70}\n{"at": [37]}\n'
+    assert convert(lines, "--text", "{max(at)} {Weight (kg)}") == [{"text": "38.50 70"}, {"text": "37"}]
+
+
+@pytest.mark.parametrize("value", [{"note": "cough"}, [{"note": "cough"}]])
+def test_no_patient_is_listed_as_a_field(convert, tmp_path, value):
+    assert "Ann" not in convert(json.dumps({"Ann": value, "Bob": value}), "--text", "note", name="a.json")
+    with pytest.raises(Refused, match="keys may be patients"):
+        read_records(tmp_path / "a.json")

@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 from exactmerge.client.tables import DELIMITERS
 from exactmerge.errors import Refused, quote
-from exactmerge.train.data.shape import SAMPLE_ROWS, Line, form_of, is_value, value_columns
+from exactmerge.train.data.shape import ID_LETTERS, SAMPLE_ROWS, Ids, Line, is_value
 
 CELL_LETTERS = 1 << 30
-CELL_LINES = 500  # A broken cell's closing quotation mark is looked for so far.
-ID_LETTERS = 5  # A shorter number may as well be a dose or a year.
-APART = re.compile(r"[^\s.!?:](?: {2,}|[\t;|^~])[^\s]")
+CELL_LINES = 200  # A broken cell's closing quotation mark is looked for so far.
+APART = re.compile(r"[^\s.!?:](?: {2,}|[\t;|^~])\S|\A\W?[A-Z]{0,4}\d{5,}[^\d\n]")
+AFTER_PUNCTUATION = re.compile(r" |\d+ ")  # as in `2, then` and `2,5 mg`
 FOOTER = re.compile(r"(?i)\W*(totals?\b|page \d|end of |printed |exported |generated |\d+ (rows?|records?)\b)")
 TOP_ROWS = FOOTER_ROWS = 3
 
@@ -115,13 +115,13 @@ def _end_of_broken_row(
     if text.count('"') % 2 == 0 and re.search(rf'"[{stop}\n][^"]*\Z', text):
         return end
     ahead = "".join(itertools.takewhile(lambda line: not is_row(line), lines[end : end + CELL_LINES]))
-    marks = re.finditer(rf'(?<![^{stop}\n])"(?:[^"]|"")*+"(?=[{stop}\n])|(?P<closing>"(?=[{stop}\n]))', ahead)
-    for mark in (each for each in marks if each["closing"]):
-        own = ahead[ahead.rfind("\n", 0, mark.start()) + 1 : mark.end()]
-        if own.count('"') % 2:  # Otherwise it ends a quotation within the cell.
-            return end + ahead.count("\n", 0, mark.start()) + 1
-    closings = [each.start() for each in re.finditer(rf'(?m)^[^"\n]+"[^"\n]*""?[{stop}\n]', ahead)]
-    return end + ahead.count("\n", 0, closings[0]) + 1 if closings else end
+    # A sound quoted cell is passed over. Any other quotation mark at a cell's end may close the broken one.
+    for mark in re.finditer(rf'"(?:(?<![^{stop}\n]")(?P<cell>(?:[^"]|"")*+)")?(?=[{stop}\n])', ahead):
+        if mark["cell"] is None:
+            last = end + ahead.count("\n", 0, mark.start())
+            if lines[last].count('"') % 2:  # Otherwise it ends a quotation within the cell.
+                return last + 1
+    return end
 
 
 class Rows:
@@ -133,19 +133,19 @@ class Rows:
         is_tight = [row.text.count(delimiter) - row.text.count(f"{delimiter} ") >= width - 1 for row in fitting]
         self._is_padded = 2 * sum(is_tight) < len(fitting)
         own = fitting if self._is_padded else list(itertools.compress(fitting, is_tight))
-        self._values = {at for at in value_columns(own) if 2 * sum(is_value(row.cells[at]) for row in own) > len(own)}
-        self._forms = {(at, form_of(row.cells[at])) for row in own for at in self._values}
+        self._ids = Ids(own)
+        self._values = self._ids.columns
 
-    def has_its_id(self, line: str) -> bool:
+    def has_its_id(self, line: str, letters: int = 1) -> bool:
         """Whether the table's first number, date or id is in its place, counted from either end."""
-        cells, at = line.rstrip("\n").split(self._delimiter), min(self._values, default=None)
-        if at is None or len(cells) == 1:
+        cells = line.rstrip("\n").split(self._delimiter)
+        if not self._values or len(cells) == 1:
             return False
+        at = self._values[0]
         for place in {at, at + max(0, len(cells) - self._width)} & set(range(len(cells))):
-            cell = cells[place].strip(' "')
-            is_apart = not cells[place or 1].startswith(" ") or self._is_padded or self._delimiter == "\t"
-            is_like = (at, form_of(cell)) in self._forms
-            if is_value(cell) and (is_like or is_apart) and (is_apart or len(cell) >= ID_LETTERS):
+            cell, beside = cells[place].strip(' "'), cells[place or 1]
+            is_prose = not self._is_padded and self._delimiter != "\t" and AFTER_PUNCTUATION.match(beside)
+            if len(cell) >= max(letters, ID_LETTERS if is_prose else 1) and self._ids.fits(cell, at):
                 return True
         return False
 
@@ -163,8 +163,8 @@ class Rows:
             return False
         if self._is_padded or self._delimiter == "\t":
             return True
-        apart = re.sub(r"\d,\d{3}\b|\d,\d+ ", "", line).rstrip("\n")
-        return _tight(apart, self._delimiter) >= max(1, self._width - 2)
+        apart = re.sub(r"\d,\d{3}\b|\d,\d+ ", "", line)
+        return _tight(f"{apart}\n", self._delimiter) >= max(1, self._width - 2)
 
     def judged(self, rows: Sequence[Line], named: Collection[int]) -> list[Line]:
         """With a fault in each that is broken, or may be part of a broken one."""
@@ -197,6 +197,8 @@ class Rows:
         delimiter, inner = self._delimiter, cells[at].split("\n")
         if not (self._is_padded or _tight(f"{cells[at]}\n", delimiter) or any(map(self.has_its_id, inner))):
             return False
+        if any(self.has_its_id(line, ID_LETTERS) for line in inner[1:] if _tight(line, delimiter)):
+            return True
         others = [cell.replace(delimiter, "").replace("\n", "") for cell in cells]
         lines = delimiter.join([*others[:at], cells[at], *others[at + 1 :]]).split("\n")
         return sum(map(self.is_one, lines)) > 1
@@ -214,12 +216,25 @@ class Rows:
             return not self._is_prose(row)
         return self.is_one(row.text) or (not self._values and row.last > row.first)
 
+    def _back_to_a_quote(self, rows: Sequence[Line], places: Sequence[int]) -> Sequence[int]:
+        """An inch mark at a line's end closes a quoted cell too soon, and leaves its real end as a part."""
+        for count, at in enumerate(places, 1):
+            if rows[at].text.endswith('"\n'):
+                return places[:count]
+            if self.has_its_id(rows[at].text, ID_LETTERS):
+                break
+        return ()
+
     def _rest_of(self, rows: Sequence[Line], run: Sequence[int], named: Collection[int]) -> Iterator[int]:
         """The rows around these parts that fit the header only by chance, or lack some of a named cell."""
         text = "".join(rows[at].text for at in run)
         holds_a_row = any(self.has_its_id(rows[at].text) for at in run)
         holds_a_row |= not self._is_padded and _tight(text, self._delimiter) >= self._width - 1 > 1
         before, after = range(run[0] - 1, -1, -1), range(run[-1] + 1, len(rows))
+        if text.count('"') % 2 and re.search(
+            rf'[^"{re.escape(self._delimiter)}]"[{re.escape(self._delimiter)}\n]', text
+        ):
+            yield from self._back_to_a_quote(rows, before[:CELL_LINES])
         is_started = self.begins_one(rows[run[0]].text) or (holds_a_row and len(rows[run[0]].cells) > 1)
         for places, edge, is_safe in ((before, self._width - 1, is_started), (after, 0, holds_a_row)):
             for at in places[:CELL_LINES]:

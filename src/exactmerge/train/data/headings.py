@@ -1,15 +1,21 @@
 """Matches the user's names with a header that has been found, and notices a second header further down. No I/O."""
 
+import functools
 import re
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
-from exactmerge.client.tables import plain_heading
+from exactmerge.client.tables import DELIMITERS, plain_heading
 from exactmerge.errors import Refused, quote
-from exactmerge.train.data.shape import SAMPLE_ROWS, Line, is_value, is_word, stands_out
+from exactmerge.train.data.shape import ID_LETTERS, SAMPLE_ROWS, Line, is_value, is_word, stands_out
 
 FIGURE = re.compile(r"\d{3}|\A\d+\Z")  # as in an id, a date or an age, and in few headings
-HEADING_WORDS = 4
+HEADING_WORDS, HEADING_LETTERS = 4, 20
+# In a table of words alone, nothing else tells a second header from a row. These can only get a file refused.
+USUAL_HEADING = re.compile(
+    r"(patient|full|first|last|sur|free|clinical|record|referral|name|id|mrn|number|dob|date|ofbirth|address|phone"
+    r"|notes?|text|comments?|message|department|dept|ward|label|question|answer|reason|type|diagnosis)+(no|#)?"
+)
 ROWS_COMPARED = 5
 
 
@@ -29,52 +35,65 @@ def columns_of(header: Line, body: Sequence[Line], names: Collection[str], place
 
 def _headed(cells: Sequence[str], name: str) -> list[int]:
     alike = [at for at, cell in enumerate(cells) if plain_heading(name) and _key(cell) == _key(name)]
+    if len(cells) == 1 and any(each in cells[0] and each not in name for each in DELIMITERS):
+        alike = []  # A spreadsheet that expects another delimiter saves whole lines as cells.
     return [at for at, cell in enumerate(cells) if cell == name] or alike
 
 
+@functools.lru_cache(1 << 16)
 def _key(heading: str) -> str:
     return plain_heading(heading) + "#" * ("#" in heading)  # `Referral #` heads ids, and `Referral` does not.
+
+
+def is_a_usual_heading(cell: str) -> bool:
+    return USUAL_HEADING.fullmatch(_key(cell)) is not None
 
 
 def without_headers(
     body: Sequence[Line], header: Line, named: Collection[int], name: str, unit: str, is_chosen: bool
 ) -> Iterator[Line]:
     """Leaves out the header's repeats, and refuses any other header, since its columns may be in another order."""
-    keys = [_key(cell) for cell in header.cells]
-    known, longest = set(keys) - {""}, 2 * max(map(len, header.cells)) + 10
-    figures = {cell for cell in header.cells if is_value(cell)}
+    keys, headings = [_key(cell) for cell in header.cells], set(header.cells) - {""}
+    known, longest = set(keys) - {""}, 2 * max(map(len, headings)) + HEADING_LETTERS
     worded = {
-        at: [_key(cell) if len(cell) < longest else "" for cell in row.cells]
+        at: tuple([_key(cell) if len(cell) < longest else "" for cell in row.cells])
         for at, row in enumerate(body)
-        if not row.fault and all(cell in figures for cell in filter(is_value, row.cells))
+        if not row.fault and (row.is_worded or len(headings.intersection(row.cells)) > 1)
     }
+    distinct = set(worded.values())
+    telling = {key for key in set[str]().union(*distinct) if key in known or is_a_usual_heading(key)}
     # A word that is in its column among other neighbours too is a value of that column, such as the type `message`.
-    distinct = {tuple(own) for own in worded.values() if not known.isdisjoint(own)}
-    uses = Counter((at, key) for own in distinct for at, key in enumerate(own) if key in known)
+    uses = Counter(pair for own in distinct if not telling.isdisjoint(own) for pair in enumerate(own))
     for at, row in enumerate(body):
-        own = worded.get(at, [])
-        shared = {place: key for place, key in enumerate(own) if key in known}
-        is_in_place = all(shared.get(place) == keys[place] for place in named)
-        if is_in_place and len(shared) >= min(2, len(known)):
-            continue
-        is_first = is_chosen and at == 0
-        moved = any(keys[place] == key and uses[to, key] == 1 for to, key in shared.items() for place in named)
-        is_alone = len(row.filled) == 1 if moved else False
-        if own and (len(set(shared.values())) > 1 or (moved and not (is_in_place or is_first or is_alone))):
-            raise _second_header(row, header, name, unit, at)
-        if own and at + 1 < len(body) and _breaks_the_ids(row, body[max(0, at - ROWS_COMPARED) : at]):
+        is_like_one = False
+        if not telling.isdisjoint(own := worded.get(at, ())):
+            shared = {place: key for place, key in enumerate(own) if key in known}
+            if all(shared.get(place) == keys[place] for place in named) and len(shared) >= min(2, len(known)):
+                continue
+            if len(set(shared.values())) > 1:
+                raise _second_header(row, header, name, unit, at)
+            rare = [key for place, key in enumerate(own) if key in telling and uses[place, key] == 1]
+            is_all_telling = sum(key in telling for key in own) == len(row.filled)
+            is_like_one = not known.isdisjoint(rare) or len(rare) >= (1 if is_all_telling else 2)
+        if own and not all(each in worded for each in range(max(0, at - ROWS_COMPARED), at)):
+            is_like_one |= _breaks_the_ids(row, body[max(0, at - ROWS_COMPARED) : at])
+        if is_like_one and _is_short(row) and at + 1 < len(body) and not (is_chosen and at == 0):
             raise _second_header(row, header, name, unit, at)
         yield row
 
 
+def _is_short(row: Line) -> bool:
+    return len(row.filled) > 1 and all(len(it.split()) <= HEADING_WORDS and not it.endswith(".") for it in row.cells)
+
+
 def _breaks_the_ids(row: Line, above: Sequence[Line]) -> bool:
-    """Whether it is a row of short words, with one where each row above has an id or a date."""
-    if not (full := [each for each in above if len(each.filled) > 1 and not each.is_worded]):
+    """Whether it is as full as the rows above, and has a word wherever they all have an id or a date."""
+    if not (full := [each for each in above if len(each.filled) > 1]):
         return False
-    ids = [at for at in full[0].filled if all(is_value(it.cell(at)) and len(it.cell(at)) > 2 for it in full)]
-    is_short = all(len(cell.split()) <= HEADING_WORDS and not cell.endswith(".") for cell in row.cells)
+    least = 3 if len(full) > 2 else ID_LETTERS
+    ids = [at for at in full[-1].filled if all(len(it.cell(at)) >= least and is_value(it.cell(at)) for it in full)]
     is_full = len(row.filled) >= min(len(each.filled) for each in full)
-    return bool(ids) and is_short and is_full and all(is_word(row.cell(at)) for at in ids)
+    return bool(ids) and is_full and all(is_word(row.cell(at)) for at in ids)
 
 
 def _second_header(row: Line, header: Line, name: str, unit: str, at: int) -> Refused:

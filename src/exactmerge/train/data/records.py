@@ -146,8 +146,9 @@ def _read_text(path: Path, ended_lines: bool) -> str:
         text = data.decode("utf-8-sig").replace("\r\n", "\n").replace("\r", "\n")
     except OSError as error:
         raise Refused(f"cannot read {quote(str(path))}: {error.strerror}") from error
-    except UnicodeDecodeError:
-        raise Refused(f"{path.name} is not UTF-8 text; save it as UTF-8, uncompressed") from None
+    except UnicodeDecodeError as error:
+        line = error.object.count(b"\n", 0, error.start) + 1
+        raise Refused(f"{path.name} is not UTF-8 text, from line {line}; save it as UTF-8, uncompressed") from None
     if "\0" in text:
         raise Refused(f"{path.name} is not UTF-8 text, since it has zero bytes; save it as UTF-8")
     return text

@@ -15,13 +15,15 @@ from exactmerge.train.data import delimited
 from exactmerge.train.data.fields import BadRow, resources_of
 from exactmerge.train.data.headings import columns_of, without_headers
 from exactmerge.train.data.records import DECODER, FILE_BYTES, JSON_START, JSON_SUFFIXES
-from exactmerge.train.data.shape import SAMPLE_ROWS, Line, header_of
+from exactmerge.train.data.shape import SAMPLE_ROWS, Ids, Line, header_of
 from exactmerge.train.data.workbooks import sheet_of
 
 OTHER_FORMATS = {b"PAR1": "Parquet", b"%PDF": "PDF", b"{\\rt": "RTF"}
-MARKUP = re.compile(r"(?i)\s*(<(!doctype|!--|\?xml|html|head|meta|body|style|table|div)|MIME-Version:)")
+MARKUP = re.compile(r"(?is)\s*(<[!?a-z][^>]*>.*<[/a-z]|MIME-Version:)")
+MARKUP_WITHIN_BYTES = 4096
 ERROR_VALUE = re.compile(r"#(N/A|NAME\?|(VALUE|REF|DIV/0|NUM|NULL|SPILL|CALC)!)|Err:5\d\d")
 JSON_PAIR = re.compile(r'"([^"\\]+)"\s*:\s*(?:"([^"\\]*)"|([\w.-]+)(?=\s*[,}]))')
+FIRST_ROWS = 5  # These are surely under their own header, if two exports were joined.
 ZERO_BYTE_SHARE = 0.1
 
 
@@ -53,11 +55,11 @@ def read_table(path: Path, names: Collection[str], choices: Choices) -> Table:
         return _workbook(data, path.name, names, choices)
     if kind := OTHER_FORMATS.get(data[:4]):
         raise Refused(f"{path.name} is a {kind} file; save its rows as CSV, a workbook or JSON Lines")
+    if MARKUP.match(data[:MARKUP_WITHIN_BYTES].decode("ascii", "ignore").replace("\0", "")):
+        raise Refused(f"{path.name} is a web page or XML; open it in a spreadsheet, and save it as .xlsx or CSV")
     text = decoded(data, path, choices.encoding, keeps_cut_letters=True).replace("\r\n", "\n").replace("\r", "\n")
     if "\0" in text[:2] or text.count("\0") > ZERO_BYTE_SHARE * len(text):
         raise Refused(f"{path.name} has zero bytes; if it is text, give its encoding, such as --encoding utf-16-le")
-    if MARKUP.match(text):
-        raise Refused(f"{path.name} is a web page or XML; open it in a spreadsheet, and save it as .xlsx or CSV")
     if path.name.lower().removesuffix(".gz").endswith(JSON_SUFFIXES) or JSON_START.match(text):
         return Table([each for row in _json_rows(text, path.name) for each in _unbundled(row, names)])
     return _csv(text, path.name, names, choices)
@@ -113,7 +115,8 @@ def _workbook(data: bytes, name: str, names: Collection[str], choices: Choices) 
     body = [line for line in lines if line.first > header.first]
     columns = columns_of(header, body, names, f"{reading},")
     kept = without_headers(body, header, columns.values(), name, "row", bool(choices.header_line))
-    return Table([_named_cells(f"row {line.first}", line, columns) for line in kept], reading)
+    ids = Ids(body[:FIRST_ROWS])
+    return Table([_named_cells(f"row {line.first}", line, columns, ids) for line in kept], reading)
 
 
 def _csv(text: str, name: str, names: Collection[str], choices: Choices) -> Table:
@@ -133,7 +136,7 @@ def _csv(text: str, name: str, names: Collection[str], choices: Choices) -> Tabl
     usual = delimited.Rows((body := rows_among(body))[:SAMPLE_ROWS], delimiter, width)
     if any(line.fault for line in body):  # Where a broken row ends is clearer once the rows' look is known.
         body = rows_among(delimited.split(lines, delimiter, usual.begins_one))
-    rows = []
+    rows, ids = [], Ids([line for line in body[:FIRST_ROWS] if len(line.cells) == width])
     for line in usual.judged(body, set(columns.values())):
         where = f"line {line.first}" if line.first == line.last else f"lines {line.first} to {line.last}"
         if line.fault:
@@ -142,7 +145,7 @@ def _csv(text: str, name: str, names: Collection[str], choices: Choices) -> Tabl
             certain = {name: pieces[0] for name, at in columns.items() if at == 0 and begins}
             rows.append(Row(where, certain, line.fault, {*pieces, *line.cells}))
         else:
-            rows.append(_named_cells(where, line, columns))
+            rows.append(_named_cells(where, line, columns, ids))
     return Table(rows, reading)
 
 
@@ -163,7 +166,9 @@ def _width(header: Line, body: Sequence[Line], name: str, delimiter: str) -> int
     )
 
 
-def _named_cells(where: str, line: Line, columns: Mapping[str, int]) -> Row:
+def _named_cells(where: str, line: Line, columns: Mapping[str, int], ids: Ids) -> Row:
+    if ids.are_displaced_in(line):
+        return Row(where, {}, "its id or date is in another column than the other rows have it in", line.cells)
     cells = {name: line.cell(at) for name, at in columns.items()}
     if errors := [name for name, cell in cells.items() if ERROR_VALUE.fullmatch(cell)]:
         certain = {name: cell for name, cell in cells.items() if name not in errors}

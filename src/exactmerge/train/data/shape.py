@@ -11,6 +11,7 @@ HEADER_WITHIN_ROWS = 100
 SAMPLE_ROWS = 300
 VALUE_SHARE = 0.8
 VALUE_LETTERS = 40
+ID_LETTERS = 5  # A shorter number may as well be a dose or a year.
 # A number, a date or an id, which no heading is. `Q1`, `HbA1c` and `ICD10` are words.
 VALUE = re.compile(
     r"""[\W_]*\d[\d\W_]*
@@ -38,14 +39,14 @@ class Line(NamedTuple):
     @property
     def is_worded(self) -> bool:
         """It has no number, date or id."""
-        return not any(map(is_value, self.cells))
+        return not any(map(is_value, set(self.cells)))
 
     def cell(self, at: int) -> str:
         return self.cells[at] if 0 <= at < len(self.cells) else ""
 
 
 def is_value(cell: str) -> bool:
-    return len(cell) <= VALUE_LETTERS and VALUE.fullmatch(cell) is not None
+    return len(cell) <= VALUE_LETTERS and not cell.isalpha() and VALUE.fullmatch(cell) is not None
 
 
 def is_word(cell: str) -> bool:
@@ -64,6 +65,25 @@ def value_columns(rows: Iterable[Line]) -> set[int]:
         values.update(at for at, cell in enumerate(row.cells) if is_value(cell))
         words.update(at for at, cell in enumerate(row.cells) if is_word(cell))
     return {at for at, count in values.items() if count >= VALUE_SHARE * (count + words[at])}
+
+
+class Ids:
+    """The columns that hold numbers, dates or ids in most of these rows, and what those look like."""
+
+    def __init__(self, rows: Sequence[Line]) -> None:
+        values = {at: [row.cell(at) for row in rows if is_value(row.cell(at))] for at in value_columns(rows)}
+        self.columns = sorted(at for at in values if 2 * len(values[at]) > len(rows))
+        self._forms = {(at, form_of(each), len(each)) for at in self.columns for each in values[at]}
+
+    def fits(self, cell: str, at: int) -> bool:
+        """Whether it could be a value of that column."""
+        return is_value(cell) and any((at, form_of(cell), len(cell) + more) in self._forms for more in (-1, 0, 1))
+
+    def are_displaced_in(self, row: Line) -> bool:
+        """Whether it has a word in an id's place, and such an id in a word's."""
+        worded = [at for at in self.columns if is_word(row.cell(at))]
+        others = (cell for at, cell in enumerate(row.cells) if at not in self.columns and len(cell) >= ID_LETTERS)
+        return bool(worded) and any(self.fits(cell, at) for cell in others for at in worded)
 
 
 def stands_out(row: Line, below: Sequence[Line]) -> bool:
@@ -113,12 +133,19 @@ def likely_headers(rows: Sequence[Line]) -> list[Line]:
         elif 2 * sum(len(row.filled) == 1 for row in rows[at:]) > len(rows) - at:
             return [tops[0], tops[at]]
     while (rival := _rival(tops, rows, at, columns)) is not None:
-        if not (_is_a_remark(tops[at]) or _continues(tops[at], tops[rival]) or tops[at].filled < tops[rival].filled):
+        if not _yields(tops[at], tops[rival]):
             return [tops[at], tops[rival]]
         at = rival
-    if _is_a_label(tops[at]) and tops[at + 1 :] and not stands_out(tops[at], rows[at + 1 :]):
+    if tops[at + 1 :] and not stands_out(tops[at], rows[at + 1 :]) and _may_be_a_title(*tops[at : at + 3]):
         return tops[at : at + 2]
     return [tops[at]]
+
+
+def _may_be_a_title(row: Line, following: Line, third: Line | None = None) -> bool:
+    """Above a table of words alone, where any row looks like a header."""
+    is_set_apart = following.first > row.last + 1 and third is not None and third.first == following.last + 1
+    is_lone = len(row.filled) == 1 and row.filled < following.filled
+    return following.is_worded and len(following.filled) > 1 and (_is_a_label(row) or is_lone or is_set_apart)
 
 
 def _columns(rows: Sequence[Line]) -> set[int]:
@@ -149,6 +176,12 @@ def _rival(tops: Sequence[Line], rows: Sequence[Line], at: int, columns: set[int
             if not values:
                 return None
     return None
+
+
+def _yields(upper: Line, lower: Line) -> bool:
+    """Whether the upper of two rows that stand out is plainly a title, or names groups of columns."""
+    has_groups = any(cell and cell == upper.cell(at + 1) for at, cell in enumerate(upper.cells))
+    return _is_a_remark(upper) or has_groups or _continues(upper, lower) or upper.filled < lower.filled
 
 
 def _is_a_label(row: Line) -> bool:

@@ -6,13 +6,18 @@ import re
 from collections import Counter
 from itertools import pairwise
 
+from exactmerge.train.data.headings import is_a_usual_heading
+
 SAMPLE_LETTERS = 100_000  # The csv module takes no cell that is much longer.
 EVEN_SHARE = 0.8  # The other rows may be a title, a total or a cell that lacks its quotes.
+TITLE_LINES = 5
 SEPARATORS = {",": "commas", "\t": "tabs", ";": "semicolons", "|": "bars"}
 NAME = re.compile(r"([^\W\d]\w*([ .-]\w+){0,2})?")  # of a column
 SIGN = re.compile(r" ?(#|\([^()]*\))\Z")  # after a name
 NAME_OF_NOTES = re.compile(r"(\w+_)?(note|text)s?(_\w+)?", re.IGNORECASE)
 KEY = re.compile(r"[A-Z]{0,4}-?\d{5,}")  # a record's number, which is no year, dose or end of `1,000`
+GAPS = {name: re.escape(each) for each, name in SEPARATORS.items()} | {"spaces": " {2,}"}
+LEADING_KEY = re.compile(rf"({KEY.pattern}(?=[ ,])|\d{{4}}(?=,\S))(.)")
 OF_PROSE = re.compile(
     r"""[,;|](?=[ \xa0\u202f]|<br)  # punctuation
     | (?<!")[,;|](?=["'\u2019\u201d][ ])  # at the end of a quotation
@@ -25,7 +30,28 @@ OF_PROSE = re.compile(
 def separator_of(text: str) -> str | None:
     """What sets its columns apart, in words. None unless it has a header, or most lines have as many columns."""
     sample = text[:SAMPLE_LETTERS]
-    return next((name for separator, name in SEPARATORS.items() if _has_columns(sample, separator)), None)
+    found = next((name for separator, name in SEPARATORS.items() if _has_columns(sample, separator)), None)
+    lines = [line.strip() for line in sample.split("\n") if line.strip()]
+    return found or _under_usual_headings(lines) or _after_keys(lines)
+
+
+def _under_usual_headings(lines: list[str]) -> str | None:
+    """A line such as `id,text` is a header, however uneven the rows below it are."""
+    for at, line in enumerate(lines[:TITLE_LINES]):
+        for name, gap in GAPS.items():
+            cells = re.split(gap, OF_PROSE.sub(" ", line))
+            is_header = _is_header(cells) and sum(map(is_a_usual_heading, cells)) > 1
+            if is_header and any(re.search(gap, later) for later in lines[at + 1 :]):
+                return name
+    return None
+
+
+def _after_keys(lines: list[str]) -> str | None:
+    """Most lines begin with a record's number of their own."""
+    keys = {found[1]: found[2] for found in map(LEADING_KEY.match, lines) if found}
+    if len(keys) < max(2, EVEN_SHARE * (len(lines) - 1)):
+        return None
+    return "commas" if "," in keys.values() else "spaces"
 
 
 def _has_columns(sample: str, separator: str) -> bool:
