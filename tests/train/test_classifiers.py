@@ -110,6 +110,8 @@ def test_every_way_of_scoring_spares_a_head_from_quantizing(cluster, tmp_path, t
         for way in (site, ["--export", tmp_path / "pair"]):
             words = ["evaluate", saved(tmp_path / "notes.jsonl", NOTES[:4]), "--quantize", "8bit", *way]
             assert run(list(map(str, words))) == 0
+    federation.admin.export(federation.model, tmp_path / "whole")
+    assert run(list(map(str, [*words[:2], "--quantize", "4bit", "--export", tmp_path / "whole"]))) == 0
     assert len(seen) == 2 and all({"classifier", "bert.pooler.dense"} <= {*each} for each in seen)
 
 

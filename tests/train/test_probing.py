@@ -18,6 +18,7 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 TEXTS = [[*range(20 + length, 20 + 2 * length), 2] for length in (5, 17, 10)]
 TOKEN_IDS = {"pad_token_id": 1, "eos_token_id": 2}
 BOTH_WAYS = {"use_bidirectional_attention": True}
+UNPROBED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a script's own model is not probed")
 CAUSAL = ["Llama", "Mixtral", "GptOss", "Qwen3Next", "Mamba", "Rwkv", "Gemma3"]
 READ_PADDING = ["FNet", "ConvBert", "Nystromformer", "Yoso", "Canine"]
 IGNORE_PADDING = ["Bert", "Roberta", "DebertaV2", "Bart", "Llama", "Mixtral", "BigBird"]
@@ -38,11 +39,15 @@ def test_a_model_that_sees_later_tokens_is_refused(tmp_path, kind, changes, dtyp
         loaded(tmp_path, kind, dtype, **changes)
 
 
-def test_a_learner_refuses_a_held_out_file_for_such_a_model(cluster, tmp_path):
-    tiny("Gemma3ForCausalLM", **BOTH_WAYS).save_pretrained(tmp_path / "base")
+@pytest.mark.parametrize(
+    "load", [None, pytest.param(transformers.AutoModelForCausalLM.from_pretrained, marks=UNPROBED)]
+)
+def test_a_learner_refuses_a_held_out_file_for_such_a_model(cluster, tmp_path, tiny_model, load):
+    (tokenizer := transformers.AutoTokenizer.from_pretrained(tiny_model())).save_pretrained(tmp_path / "base")
+    tiny("Gemma3ForCausalLM", vocab_size=len(tokenizer), **BOTH_WAYS).save_pretrained(tmp_path / "base")
     (tmp_path / "notes.jsonl").write_text('{"text": "a note"}\n')
     with pytest.raises(Refused, match="sees the tokens"):
-        Federation(cluster, tmp_path, tmp_path / "base").learner("a", held_out=tmp_path / "notes.jsonl")
+        Federation(cluster, tmp_path, tmp_path / "base").learner("a", held_out=tmp_path / "notes.jsonl", load=load)
 
 
 @pytest.mark.parametrize(("dtype", "quantize"), [("float32", None), ("bfloat16", None), ("float32", "8bit")])

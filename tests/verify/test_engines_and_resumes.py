@@ -73,6 +73,17 @@ for resumes in (False, True):
     model(tokens)[0].square().mean().backward()
     optimizer.step()
     checkpoints.save(state(), checkpoint_id="checkpoint")
+"""
+GOING_BACK = """
+model(tokens)[0].square().mean().backward()
+optimizer.step()
+checkpoints.load(loaded := state(), checkpoint_id="checkpoint")
+set_state_dict(model, optimizer, **loaded)
+model(tokens)[0].square().mean().backward()
+optimizer.step()
+"""
+UNSEEN_LOAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load into a shard is not looked at anew")
+SAVE = """
 whole = get_model_state_dict(model, options=StateDictOptions(full_state_dict=True))
 if group.get_rank() == 0:
     model.save_pretrained("trained", state_dict=whole)
@@ -107,7 +118,8 @@ def test_an_engine_without_zero_is_stopped_if_its_copies_are_stale(pull):
     }
 
 
-def test_a_sharded_run_keeps_its_proof_if_it_resumes_by_torchs_recipe(pull):
-    run(RESUME, 2)
+@pytest.mark.parametrize("ending", ["", pytest.param(GOING_BACK, marks=UNSEEN_LOAD, id="goes back")])
+def test_a_sharded_run_keeps_its_proof_if_it_resumes_by_torchs_recipe(pull, ending):
+    run(RESUME + ending + SAVE, 2)
     verdict = judge_folder(Path("trained"), pull.layout, pull.stamp)
     assert verdict.state == "verified", verdict.reason
