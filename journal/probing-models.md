@@ -11,7 +11,7 @@
 | Longer lists | Each release of transformers adds families. The sweep below found four more classifiers than the testers had. |
 | Compare logits within a tolerance | Enough in float32. But a mixture's logits move by rounding when another token changes, and in 16 or 8 bits that is as large as a weak true effect. A false refusal stops a site for good. |
 | **Compare logits, and let a gradient decide** | A masked position has a gradient of exactly zero, in any dtype, and also through experts and 8-bit layers. |
-| Probe the model itself | A short input switches BigBird's attention for good, and RWKV rescales its weights to evaluate. So a copy of the modules runs, on the same weights. To share the parameters themselves broke 8-bit models, whose first pass moves the scales from a parameter to its module. |
+| Probe the model itself | A short input switches BigBird's attention for good. So a copy of the modules runs, on the same weights. To share the parameters themselves broke 8-bit models, whose first pass moves the scales from a parameter to its module. |
 
 A language model whose first six logits keep every bit when the next six tokens change is causal, and takes no backward pass.
 A classifier may be padded only if its logits agree within a tolerance and no gradient reaches the padding. Doubt costs only speed there, since each text then gets a pass of its own.

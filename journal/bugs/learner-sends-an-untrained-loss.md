@@ -6,7 +6,9 @@
 
 **Cause:** The meter took any `loss` in the model's output. These trainers use only the logits.
 
-**Fix:** A loss counts once a gradient reaches it. Under such a trainer the `Learner` sends none, and the script may give its own to `push`.
-A Trainer's own `train_loss` was not taken in its place, since it is divided by all steps after a resume, and a round may have several Trainers.
+**Fix:** A loss counts once a gradient reaches it. That alone left `SFTTrainer` with no loss, since it too computes its own, which the control of the first test showed.
+So where no loss is reached, the callback hands on each Trainer's `train_loss`, weighted by its steps.
 
-**Test:** `test_the_loss_that_is_sent_is_the_mean_of_those_that_were_trained_on` in `tests/train/test_hooks.py`.
+**Cost:** TRL's trainers send no loss without the callback, or after they have resumed a checkpoint.
+
+**Test:** `test_the_loss_that_is_sent_is_the_mean_of_those_that_were_trained_on` in `tests/train/test_hooks.py`, and `test_a_trainer_with_a_loss_of_its_own_has_that_one_sent` in `tests/train/test_callback.py`.

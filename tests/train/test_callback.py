@@ -39,6 +39,23 @@ def test_a_trainer_that_is_kept_over_rounds_claims_only_what_it_trained(federati
     assert trainer.train().global_step == 8  # No deadline holds once the rounds have ended.
 
 
+def test_a_trainer_with_a_loss_of_its_own_has_that_one_sent(federation, tmp_path):
+    class Own(Trainer):
+        def compute_loss(self, model, inputs, **_):
+            return model(**inputs).logits.square().mean()
+
+    learner, data = federation.learner("site", rank=2), [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 8
+    for round in learner.rounds(2, overlap=False):
+        losses = []
+        for steps in (1, 3):
+            arguments = TrainingArguments(tmp_path, max_steps=steps, use_cpu=True, save_strategy="no")
+            trainer = Own(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
+            losses += [trainer.train().training_loss] * steps
+        round.push(1)
+        assert learner.site.latest().metrics["loss"] == pytest.approx(sum(losses) / 4)
+        federation.close()
+
+
 def draws(seed, number):
     """What a process with this seed of its own samples, and the order of its records."""
     set_seed(seed)

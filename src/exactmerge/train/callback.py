@@ -34,6 +34,8 @@ class Timed(Protocol):
 
     def time_is_up(self) -> bool: ...
 
+    def note_trainers_loss(self, mean: float, steps: int) -> None: ...
+
 
 class RoundCallback(TrainerCallback):
     """A Trainer may outlive the round that made this, so it serves whichever is under way."""
@@ -42,7 +44,7 @@ class RoundCallback(TrainerCallback):
         self, under_way: Callable[[], Timed | None], undo_casts: Callable[[], None], check_setup: Callable[[Any], None]
     ) -> None:
         self._under_way, self._undo_casts, self._check_setup = under_way, undo_casts, check_setup
-        self._shuffled, self._late, self._training = True, False, False
+        self._shuffled, self._late, self._training, self._has_resumed = True, False, False, False
 
     def on_init_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
         """TRL has just cast a quantized model's adapter, and the model is not yet wrapped for several processes."""
@@ -55,6 +57,12 @@ class RoundCallback(TrainerCallback):
 
     on_predict = on_evaluate
 
+    def on_log(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
+        """After a resume, some releases of transformers divide that loss by the earlier steps too."""
+        loss = (given.get("logs") or {}).get("train_loss")
+        if loss is not None and not self._has_resumed and (round := self._under_way()):
+            round.note_trainers_loss(loss, state.global_step)
+
     def on_train_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
         self._training = False
         if round := self._under_way():
@@ -62,7 +70,7 @@ class RoundCallback(TrainerCallback):
 
     def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
         """Each round's Trainer has the same seed, so one that stops early would always see the same records."""
-        self._training, self._late = True, False
+        self._training, self._late, self._has_resumed = True, False, state.global_step > 0
         if (round := self._under_way()) is None:
             return
         if round.is_ahead and args.load_best_model_at_end:

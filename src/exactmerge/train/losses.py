@@ -1,6 +1,7 @@
 """The mean training loss of a round, read off the model's own outputs whatever loop trains it.
 
 A loss counts only once a gradient reaches it, since a trainer such as DPO's takes the logits and has a loss of its own.
+If none is reached, as under all of TRL's trainers, the figure of a Trainer that has the round's callback stands in.
 """
 
 from collections.abc import Iterable, Sequence
@@ -26,6 +27,7 @@ class LossMeter:
     def __init__(self, model: Any, trained: Sequence[torch.Tensor], private: bool = False) -> None:
         self._trained, self._saw_opacus = trained, private
         self._batches: Batches = []
+        self.told: Batches = []  # by each Trainer: its steps' sum and count
         taps = (each.function for each in hooks.listed(model) if isinstance(each.function, _Tap))
         if not (tap := next(taps, None)):
             hooks.add(model, tap := _Tap(model.active_peft_config.task_type == "CAUSAL_LM"), with_kwargs=True)
@@ -45,6 +47,8 @@ class LossMeter:
         if self._is_on:
             self._tap.collect()
         values = list(map(float, read_all(torch.as_tensor(value) for batch in self._batches for value in batch)))
+        if not any(values[1::2]):
+            values = [value for each in self.told for value in each]
         return sum(values[::2]), sum(values[1::2])
 
     def remove(self) -> None:

@@ -262,6 +262,10 @@ class Round:
         """For a transformers Trainer. It shuffles anew and stops in time, and `push` scales the weight to match."""
         return RoundCallback(self._under_way, self._learner.live.undo_casts, self._learner.check_setup)
 
+    def note_trainers_loss(self, mean: float, steps: int) -> None:
+        """For the callback."""
+        self._losses.told.append((mean * steps, steps))
+
     def push(
         self, examples: int, metrics: Mapping[str, float] | None = None, *, assume_start: bool = False
     ) -> Receipt | None:

@@ -15,7 +15,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.hub import are_kernels_wanted
 from exactmerge.train.data.labels import is_classifier
 from exactmerge.train.group import own_group
-from exactmerge.train.model import probing
+from exactmerge.train.model import frozen, probing
 
 Load = Callable[[Path], Any]
 BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
@@ -96,6 +96,7 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
             options["quantization_config"] = quantization(kind, config, quantize, dtype, extras)
         own = {} if configs == folder else {"config": config, "ignore_mismatched_sizes": True}
         model = without_code(kind, folder, **options, **own)
+        frozen.keep_weights_in_evaluation(model)
         if is_classifier(config):
             probing.note_padding(model)
         elif probing.sees_later_tokens(model):

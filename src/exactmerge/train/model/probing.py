@@ -1,7 +1,7 @@
 """Measures what a model that has just been loaded does with the end of its input. See journal/probing-models.md.
 
 Rounding hides a weak effect on the logits, and in 16 bits it feigns one. But a gradient is exactly zero where there is
-no path, so that decides.
+no path, so that decides. The model must have had `frozen.keep_weights_in_evaluation`.
 """
 
 import copy
@@ -12,7 +12,6 @@ from typing import Any
 import torch
 
 from exactmerge.errors import Refused
-from exactmerge.train.model.frozen import keep_weights_in_evaluation
 from exactmerge.train.model.weights import quantized_bits
 
 IGNORES_PADDING = "_ignores_padding"  # on a classifier that has been measured
@@ -76,7 +75,6 @@ def may_be_padded(model: Any) -> bool:
 def _twin(model: Any) -> Iterator[Any]:
     """With the same weights. A pass may change a module for good, as a short one does BigBird's attention."""
     twin = copy.deepcopy(model, {id(each): _sharing(each) for each in model.parameters()})
-    keep_weights_in_evaluation(twin)
     twin.train()  # The hub's kernels for evaluation may have no gradient.
     for module in twin.modules():
         module.training = _is_quantized(module)  # On a CPU, 8 bits take some shapes only in training.
