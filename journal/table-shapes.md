@@ -26,6 +26,8 @@ Another 54 hand-made tables then showed what the generator lacked. Most were tab
 
 Quoted lines that hold other patients' rows and a letter with a greeting were one check erring both ways. Counting delimiters cannot settle it. A line now counts as a row if it has an id like those of its column, in that column's place.
 
+Random bytes crashed nothing in CSV. A workbook with bytes missing made `zipfile` raise `ValueError`, which is now a refusal.
+
 What has the bytes of a sound table still passes: a row with a comma too many and a cell too few, a title that fills most columns of a table without a header, and a second table of words alone under headings that are all new and unusual.
 
 ## Text files

@@ -347,6 +347,7 @@ def test_what_is_no_table_is_called_what_it_is(convert, tmp_path):
     assert "a web page" in convert("<html><table><tr><td>Note</td></tr>", "--text", "Note", name="a.xls")
     with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
         archive.writestr("a.csv", TABLE)
+    assert "cannot be read as a workbook" in convert((book := as_workbook([["Note"]]))[:900] + book[905:], *PAIR)
     assert "a zip archive" in convert(None, *PAIR, name="a.zip")
 
 

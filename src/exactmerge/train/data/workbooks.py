@@ -30,11 +30,11 @@ def sheet_of(data: bytes, name: str, chosen: str | None) -> tuple[str, list[Line
         elif not (titles := [title for title in book.sheet_names if title.casefold() == chosen.casefold()]):
             raise Refused(f"{name} has no sheet {quote(chosen)} among its {len(book.sheet_names)}")
         sheets = {title: _lines(book, title) for title in titles}
-    except (CalamineError, zipfile.BadZipFile, zlib.error, EOFError, RuntimeError) as error:
-        advice = (
-            "delete any stray cell far from its table" if "limit" in str(error) else "save it again, with no password"
-        )
-        raise Refused(f"{name} cannot be read as a workbook ({error}); {advice}") from error
+    except (CalamineError, zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, ValueError) as error:
+        if "limit" in str(error):
+            raise Refused(f"a sheet of {name} spans too many cells; delete any stray cell far from its table") from None
+        # The library's own words may quote a cell.
+        raise Refused(f"{name} cannot be read as a workbook; save it again, with no password") from None
     tables = [title for title, rows in sheets.items() if len(rows) > 1]
     if any(_is_wide(sheets[title]) for title in tables):
         tables = [title for title in tables if _is_wide(sheets[title]) or len(sheets[title]) > COVER_ROWS]
