@@ -1,4 +1,4 @@
-"""Open bugs of text classifiers."""
+"""Text classifiers with habits of their own, through the commands. The expected failures are open bugs."""
 
 import json
 import re
@@ -53,20 +53,17 @@ def trained(federation, *options):
     return federation
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="RoBERTa takes two tokens fewer than it has positions")
 def test_a_long_note_is_truncated_to_what_roberta_takes(classifier):
     federation = classifier("RobertaForMaskedLM", max_position_embeddings=66)
     write_notes([*NOTES, LONG_NOTE])
     assert at_site(federation, "evaluate") == at_site(federation, "train", "--rounds", 1) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="its -1 positions, which mean no limit, are taken for one")
 def test_an_xlnet_classifier_is_trained_and_scored(classifier):
     federation = classifier("XLNetLMHeadModel", d_head=8, d_inner=48)
     assert at_site(federation, "evaluate") == at_site(federation, "train", *ONE_STEP) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the records that time a step lack the end token")
 def test_a_private_bart_classifier_is_trained_under_a_deadline(classifier):
     federation = classifier("BartForConditionalGeneration", pad_token_id=2)
     federation.admin.set_policy(federation.model, round_every_s=3600)
@@ -79,7 +76,6 @@ def test_plain_training_of_bigbird_has_no_own_code(classifier, capsys):
     assert "BigBirdSelfAttention" not in "".join(capsys.readouterr()) and code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="the head that the adapter replaces is quantized too")
 def test_a_classifiers_adapter_is_scored_on_a_quantized_base(classifier, cluster):
     federation = trained(classifier("BertForMaskedLM"))
     connection = ["--url", federation.url, "--token", cluster.admin_token]
@@ -88,7 +84,6 @@ def test_a_classifiers_adapter_is_scored_on_a_quantized_base(classifier, cluster
     assert run(["evaluate", "notes.jsonl", "--export", "adapter", "--quantize", "8bit"]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request is answered with the head quantized too")
 def test_a_quantized_classifier_repeats_its_score_when_the_admin_asks(classifier):
     """With AVX-512 BF16 an assertion of bitsandbytes ends `train`. Other processors give another score."""
     options = ["--quantize", "4bit", "--held-out", "notes.jsonl"]
