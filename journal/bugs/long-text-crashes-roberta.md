@@ -6,6 +6,6 @@
 
 **Cause:** `longest` takes `max_position_embeddings` for the number of tokens. These families count their positions from the padding token's id plus one, and MPT names its limit `max_seq_len`.
 
-**Open.** Left to try: subtract the offset where the table of positions has a `padding_idx`, and read MPT's setting.
+**Fix:** The limit leaves out the rows of the table of positions up to its own `padding_idx`, and MPT's `max_seq_len` is read. `tests/train/test_probing.py` holds that limit against four families.
 
-**Test:** `test_a_long_note_is_truncated_to_what_roberta_takes` in `tests/train/test_open_classifiers.py`, which is expected to fail.
+**Test:** `test_a_long_note_is_truncated_to_what_roberta_takes` in `tests/train/test_open_classifiers.py`.

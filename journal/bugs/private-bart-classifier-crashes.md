@@ -6,6 +6,6 @@
 
 **Cause:** `step_s` times made-up records of token 0 alone, and this head reads the end token. By reading, those of T5, mT5 and mBART do too.
 
-**Open.** Left to try: make the trial's record with the tokenizer.
+**Fix:** The made-up records end with the config's end token.
 
-**Test:** `test_a_private_bart_classifier_is_trained_under_a_deadline` in `tests/train/test_open_classifiers.py`, which is expected to fail.
+**Test:** `test_a_private_bart_classifier_is_trained_under_a_deadline` in `tests/train/test_open_classifiers.py`.

@@ -6,6 +6,6 @@
 
 **Cause:** `of_export` loads the base with no extras, so PEFT copies modules that are quantized.
 
-**Open.** Left to try: take the extras from the adapter's `modules_to_save`.
+**Fix:** The loader spares the modules that the adapter names as trained whole.
 
-**Test:** `test_a_classifiers_adapter_is_scored_on_a_quantized_base` in `tests/train/test_open_classifiers.py`, which is expected to fail.
+**Test:** `test_a_classifiers_adapter_is_scored_on_a_quantized_base` in `tests/train/test_open_classifiers.py`.

@@ -6,6 +6,6 @@
 
 **Cause:** `Requests` makes its loader with no extras, where `loader_for` spares them for the `Learner`. `answer_requests` catches only three kinds of error.
 
-**Open.** Left to try: give every `LanguageLoader` the model's extras, and let no error of a request end the training.
+**Fix:** A site's scoring takes the modules to spare from the version's layout. That still left a loss of 1.8153 for 1.8127, since bitsandbytes repacks its weights to evaluate on such a CPU. The loader now stops that, as a `Learner` does. `answer_requests` catches what it did before.
 
-**Test:** `test_a_quantized_classifier_repeats_its_score_when_the_admin_asks` in `tests/train/test_open_classifiers.py`, which is expected to fail.
+**Test:** `test_a_quantized_classifier_repeats_its_score_when_the_admin_asks` in `tests/train/test_open_classifiers.py`.

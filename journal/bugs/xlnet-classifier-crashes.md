@@ -6,6 +6,6 @@
 
 **Cause:** XLNet's `max_position_embeddings` is -1, and `longest` takes that for its limit.
 
-**Open.** Left to try: take a limit under 1 for none.
+**Fix:** A limit under 1 is none.
 
-**Test:** `test_an_xlnet_classifier_is_trained_and_scored` in `tests/train/test_open_classifiers.py`, which is expected to fail.
+**Test:** `test_an_xlnet_classifier_is_trained_and_scored` in `tests/train/test_open_classifiers.py`.
