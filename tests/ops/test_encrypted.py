@@ -193,6 +193,18 @@ def test_the_cluster_tells_a_storage_that_was_put_back_from_a_prune_and_from_ano
     assert restore(admin, folder, **key).snapshot != first and back_up(admin, folder, **key)
 
 
+def test_a_new_cluster_restores_a_storage_that_was_put_back_only_on_the_operators_word(
+    federation, start_cluster, tmp_path
+):
+    folder, key = tmp_path / "backup", {"key_file": new_key(tmp_path / "key")}
+    first = back_up(federation.admin, folder, **key).snapshot
+    put_back = shutil.copytree(folder, tmp_path / "put back")
+    lost, admin = back_up(federation.admin, folder, **key).snapshot, admin_of(start_cluster(nodes=1))
+    with pytest.raises(Refused, match=f"lacks snapshot {lost}.* --snapshot {first}"):
+        restore(admin, put_back, [federation.model], **key)
+    assert restore(admin, put_back, [federation.model], snapshot=first, **key).restored
+
+
 @pytest.mark.xfail(strict=True, reason="the storage then holds, byte for byte, what it held before the last backup")
 def test_the_loss_of_the_newest_snapshot_is_noticed_without_its_cluster(federation, tmp_path):
     folder, key = tmp_path / "backup", new_key(tmp_path / "key")

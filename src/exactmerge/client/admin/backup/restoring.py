@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
 from exactmerge.client.admin.backup.lanes import each_blob
+from exactmerge.client.admin.backup.last_stored import check_has_last
 from exactmerge.client.admin.backup.old_logs import ended_in_logs
 from exactmerge.client.admin.backup.restoring_log import WORK_S, lines_of, put_back_log
 from exactmerge.client.admin.backup.store import place_of
@@ -263,6 +264,8 @@ def restore(
         cluster = facts_of(admin, look=True)
         if snapshot is None and (lost := lost_snapshot(archive, archive.series(), cluster)):
             raise Refused(f"{put_back_text(archive, lost)}. To go on, give --snapshot {taken.id}", "conflict")
+        if snapshot is None:
+            check_has_last(archive, taken.id)
         lacking = [model for model in chosen if not _is_there(cluster, model)]
         sources = {model.id: each for each, model in picks}
         homes = {model.id: salvage.home_of(model, sources.get(model.id, taken), found.snapshots) for model in lacking}

@@ -15,6 +15,7 @@ from exactmerge import limits
 from exactmerge.client import files
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in, is_whole
 from exactmerge.client.admin.backup.lanes import each_blob
+from exactmerge.client.admin.backup.last_stored import note_stored
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.http.attempt import Attempt
@@ -178,6 +179,7 @@ class _Run:
     def report(self, snapshot: Snapshot) -> None:
         self._archive.keep_series(self._series[0])
         place = place_key(self._archive, self._archive.new_series() if self.lost else self._series[0])
+        note_stored(self._archive, snapshot.id)
         stored = {"time": snapshot.backup.time, "snapshot": snapshot.id, "place": place, "lost": self.lost}
         stored["follows"] = self._last.get(place)
         try:
