@@ -8,8 +8,8 @@
 
 **Fix:** An earlier attempt had held that both histories leave the same facts. They do not: a site's entry lists its last eight adapters, to refuse repeats. The snapshot's must be among them, unless eight later ones have pushed it out.
 
-After that the facts are the same. Calling every such pair rivals was weighed and rejected: each sound upgrade with a nightly backup would end in a refused restore, and the later snapshot then has at least eight of that site's uploads which the old one lacks. No prune deletes the old one.
+After that the facts are the same. We first let the later snapshot pass then, since otherwise each sound upgrade with a nightly backup ends in a refused restore. That left the loss open, so such a pair now counts as rivals, and `restore` asks for `--snapshot`.
 
-**Test:** `test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen` in `tests/rounds/test_snapshots.py`. Its case of nine rounds is expected to fail.
+**Test:** `test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen` in `tests/rounds/test_snapshots.py`.
 
-**Cost:** None.
+**Cost:** While a backup has snapshots from before 0.7.0, most restores from it need `--snapshot`. No prune deletes those by itself, so drop them once they are not needed.

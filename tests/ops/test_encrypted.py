@@ -11,7 +11,7 @@ from exactmerge.client.admin.backup.encrypted import Encrypted, read_key
 from exactmerge.client.admin.backup.store import Folder
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from tests.client.federation import Federation
-from tests.ops.common.backup import push
+from tests.ops.common.backup import admin_of, push
 from tests.ops.common.encrypted import flip, new_key
 
 
@@ -193,9 +193,7 @@ def test_the_cluster_tells_a_storage_that_was_put_back_from_a_prune_and_from_ano
     assert restore(admin, folder, **key).snapshot != first and back_up(admin, folder, **key)
 
 
-def test_a_new_cluster_restores_a_storage_that_was_put_back_only_on_the_operators_word(
-    federation, start_cluster, tmp_path
-):
+def test_a_new_cluster_takes_a_storage_that_was_put_back_only_if_told_to(federation, start_cluster, tmp_path):
     folder, key = tmp_path / "backup", {"key_file": new_key(tmp_path / "key")}
     first = back_up(federation.admin, folder, **key).snapshot
     put_back = shutil.copytree(folder, tmp_path / "put back")

@@ -230,10 +230,7 @@ def test_an_earlier_releases_snapshot_is_not_passed_over_for_a_cluster_that_went
         assert newest(snapshots).id == "last"
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, reason="after eight more uploads, both histories leave the same facts")
-
-
-@pytest.mark.parametrize("rounds", [1, 3, 8, pytest.param(9, marks=FORGOTTEN)])
+@pytest.mark.parametrize("rounds", [1, 3, 8, 9])
 def test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen(rounds):
     toy = Toy(keep_versions=1, keep_uploads=0)
     disks = dict(toy.keys)

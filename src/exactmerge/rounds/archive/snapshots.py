@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.chain import identity
-from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds.archive.backup import Backup, SavedModel
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.state.facts import LOG_ID, Entry
@@ -52,9 +51,8 @@ def _has_version(now: SavedModel, was: SavedModel) -> bool:
 
 
 def _comes_after(new: Entry, old: Entry) -> bool:
-    """An entry lists its site's last adapters, so it shows that one is missing until that would have left the list."""
-    may_have_left = len(new.recent) >= RECENT_ADAPTERS and new.round - old.round >= RECENT_ADAPTERS
-    return new.round > old.round and (may_have_left or set(old.recent[:1]) <= set(new.recent))
+    """An entry lists its site's last adapters. Once the old one has left that list, nothing shows that it counted."""
+    return new.round > old.round and set(old.recent[:1]) <= set(new.recent)
 
 
 def _has_site(now: SavedModel, was: SavedModel, site: str) -> bool:
