@@ -799,6 +799,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Some wrong copies of the ledger erased the newest versions before the right one could be tried](wrong-copy-erases-versions.md) (superseded)
 - [Two recoveries brought back a site's laxer epsilon and cap](wrong-recovery-brings-back-an-exemption.md) (superseded)
 - [A recovery from too old a copy made the next one drop the seal](wrong-recovery-drops-safeguards.md)
+- [Three confirmations that a rollback of the ledger still undoes](receipts-and-tokens-without-a-second-witness.md)
 
 ## The ledger's members
 
@@ -861,6 +862,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [One kill during the hand-over of a ledger's only member stopped it for good](uncommitted-removal.md)
 - [A member whose log could not be read said that it had none](unreadable-log-counts-as-empty.md)
 - [A slow watch skipped writes, and its node kept a false view](watch-skips-changes.md)
+- [A sound member counts as rebooted, and waits for a dead one](sound-member-counts-as-rebooted.md)
 
 ## Disks and stored files
 

@@ -1,0 +1,13 @@
+# Three confirmations that a rollback of the ledger still undoes
+
+**Found by** a model-run test of [the second witness](../second-witness.md), on real processes.
+
+| How it showed | Cause |
+|---|---|
+| The second node died during an upload's write, and the push was told that its receipt was not safe. Its repeat from a new folder got one. After a rollback the other two nodes published the round without it. | The gateway waits before a `Receipt` or an `UploadState`, and not before a `Found` or the receipt in a `Latest`. |
+| A last node confirmed that two owners had rotated and revoked their own tokens. After a rollback the other two accepted both old tokens. | The end of a caller's own token is exempt, since that caller might not be able to ask again. |
+| All processes were killed just after a withdrawal, and the ledger was put back. No candidate had the withdrawal, `recover` warned only of revocations and "last writes", and the withdrawn upload counted. | A confirmation waits for witnesses, which hold only a position. The notes follow up to 0.25 s later. |
+
+**Open.**
+
+**Tests.** `tests/simulation/test_unseconded.py` has the first two. The third has none.
