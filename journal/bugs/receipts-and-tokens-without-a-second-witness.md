@@ -8,6 +8,9 @@
 | A last node confirmed that two owners had rotated and revoked their own tokens. After a rollback the other two accepted both old tokens. | The end of a caller's own token is exempt, since that caller might not be able to ask again. |
 | All processes were killed just after a withdrawal, and the ledger was put back. No candidate had the withdrawal, `recover` warned only of revocations and "last writes", and the withdrawn upload counted. | A confirmation waits for witnesses, which hold only a position. The notes follow up to 0.25 s later. |
 
-**Open.**
+**Fix:** Every answer that shows a site its receipt for an unpublished round waits for the second witness, and so does the end of any token. A revocation and a withdrawal also wait for the node's note.
 
-**Tests.** `tests/simulation/test_unseconded.py` has the first two. The third has none.
+**Tests:** `tests/simulation/test_unseconded.py`.
+
+**Cost:** A last node may not answer a site that has an upload in the open round. An admin who rotates its own token there loses it, and needs another from an owner. A revocation or a withdrawal takes one more sync.
+A receipt still does not wait for the note, since its site sends the upload again after a recovery.

@@ -60,6 +60,14 @@ def test_nor_is_one_that_was_written_after_its_etcd_had_died(config, memory, mon
     assert not looks_vouched(config)
 
 
+@pytest.mark.xfail(strict=True, reason="etcd itself may have written it, just before it died with its supervisor")
+def test_nor_one_that_is_put_back_within_a_moment_of_the_last_look(config, memory, monkeypatch):
+    monkeypatch.setattr(member_memory, "MOMENT_NS", 10**12)  # No stall of this machine outlasts it.
+    write_log(config, 7)
+    write_log(config, 6)
+    assert not looks_vouched(config)
+
+
 def test_nor_is_any_once_the_clock_has_jumped(config, memory, monkeypatch):
     booted_ns = member_memory._booted_ns()
     monkeypatch.setattr(member_memory, "_booted_ns", lambda: booted_ns + 10**10)

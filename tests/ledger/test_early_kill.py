@@ -6,11 +6,6 @@ from exactmerge.deploy.member.memory import Memory
 from tests.ledger.members import Scene, eventually
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="etcd's opening of its log changes the file's time, and not its end",
-)
 def test_a_member_that_is_killed_as_etcd_opens_its_log_is_still_vouched_for(tmp_path):
     with Scene(tmp_path) as scene:
         scene.found()

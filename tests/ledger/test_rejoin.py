@@ -176,6 +176,22 @@ def test_a_clock_that_is_set_forward_stops_no_bare_majority(scene):
     assert scene.etcd(0) == etcd
 
 
+def test_nor_if_both_its_clocks_are_set_while_the_third_is_silent(scene):
+    jump, _ = (start_with_a_clock(scene, i) for i in (0, 1))
+    pause(scene.etcd(2))
+    scene.write(0, 1)
+    etcds, states = [scene.etcd(i) for i in (0, 1)], set()
+
+    def has_judged(i):
+        states.update(etcd.status() for etcd in etcds if etcd.is_running())
+        return scene.said(i, "its clock was set forward") or scene.said(i, "counts as rebooted")
+
+    jump()
+    eventually(lambda: all([has_judged(0), has_judged(1)]))
+    scene.write(0, 1)
+    assert [scene.etcd(i) for i in (0, 1)] == etcds and "stopped" not in states
+
+
 @pytest.mark.parametrize("rebooted", [[0], [0, 1]])
 def test_rebooted_members_wait_beside_an_emptied_one_until_the_operator_confirms(scene, rebooted, capsys):
     scene.cut_power(2, *rebooted)

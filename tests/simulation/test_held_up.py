@@ -205,6 +205,10 @@ def test_the_rounds_beside_an_empty_node_get_their_third_copies_too(before):
     assert simulate(rounds_beside_an_empty_node, before, before + 2) == (before + 2, 3, True)
 
 
+def test_copies_come_to_rest_also_if_the_disks_cannot_hold_them_all():
+    assert simulate(rounds_beside_an_empty_node, 4, 6) == (6, 2, True)
+
+
 def merge_that_keeps_failing(cluster, error):
     def fail():
         for node in nodes:

@@ -35,6 +35,7 @@ class Note(Struct, frozen=True):
     changed_ns: int = 0  # when the file of that end last changed
     looked_ns: int = 0  # Notes of 0.10.1 have none of these times.
     booted_ns: int = 0
+    has_grown: bool = False  # since etcd's start, whose opening of the log changes the file and not its end
 
     def allows(self, end: End, changed_ns: int) -> bool:
         """Whether nothing but etcd can have made this of the log that was noted."""
@@ -43,7 +44,8 @@ class Note(Struct, frozen=True):
             return False
         if not self.looked_ns or changed_ns == self.changed_ns:
             return True
-        return not (noted and end[:2] == noted[:2]) and changed_ns <= self.looked_ns + MOMENT_NS
+        is_rewritten = noted and end[:2] == noted[:2] and self.has_grown
+        return not is_rewritten and changed_ns <= self.looked_ns + MOMENT_NS
 
 
 class Tokens(Struct, frozen=True):
@@ -117,7 +119,9 @@ class Memory:
         with self._lock:
             looked_ns, found = time.time_ns(), self._reader.read()
             end = max(filter(None, (self._note.end, self._reader.end)), key=lambda each: each[:2], default=None)
-            self._keep(replace(self._note, end=end, changed_ns=self._changed_ns(), looked_ns=looked_ns))
+            has_grown = self._note.has_grown or self._note.end not in (None, end)
+            changed_ns = self._changed_ns()
+            self._keep(replace(self._note, end=end, changed_ns=changed_ns, looked_ns=looked_ns, has_grown=has_grown))
             return found
 
     def _changed_ns(self) -> int:

@@ -30,7 +30,7 @@ from exactmerge.server.ledger.etcd_gateway import CallFailed
 POLL_S = 0.05
 SLOWEST_POLL_S = 1.0
 NOTE_S = 0.1
-HOLD_S = 0.5  # for which etcd can be paused without an election
+JUMP_CALL_S = 0.5  # for the others to say whether they have a leader, once the clock has jumped
 GREET_S = 1.0
 LISTEN_S = 2 * GREET_S + CALL_S + 1.0  # in which any member that runs, and can reach this one, greets it
 STOP_S = 3.0
@@ -375,14 +375,14 @@ class Member:
     async def _outlasts_jump(self, charter: Charter) -> bool:
         """If a majority follows a leader just now, this member was not away, or a stop would come too late."""
         others = set(charter.seats.values()) - {self._config.seat}
-        async with self.paused():
-            statuses = await answers_of(others, lambda seat: self._calls.status(seat.client_url, HOLD_S))
-            if is_in_touch := sum(bool(each.leader) for each in statuses.values()) >= len(charter.seats) // 2:
-                await asyncio.to_thread(self._memory.accept_clock)
-                log.info("its clock was set forward; it goes on, since the ledger has a quorum")
-            else:
-                await asyncio.to_thread(self._forget)
-                _signal(self._etcd, signal.SIGKILL)
+        # Its etcd runs meanwhile, since the others' clocks may have been set too, and they then ask this one.
+        statuses = await answers_of(others, lambda seat: self._calls.status(seat.client_url, JUMP_CALL_S))
+        if is_in_touch := sum(bool(each.leader) for each in statuses.values()) >= len(charter.seats) // 2:
+            await asyncio.to_thread(self._memory.accept_clock)
+            log.info("its clock was set forward; it goes on, since the ledger has a quorum")
+        else:
+            await asyncio.to_thread(self._forget)
+            _signal(self._etcd, signal.SIGKILL)
         return is_in_touch
 
     async def _until_useless(self) -> str:

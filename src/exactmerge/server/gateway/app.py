@@ -16,6 +16,7 @@ from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, WITNESS_HEADER
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
+from exactmerge.formats.receipts import Found
 from exactmerge.formats.resumption import CHECKED_HEADER, Unfinished
 from exactmerge.formats.staging import STAGED_HEADER
 from exactmerge.formats.withdrawal import Withdrawal
@@ -172,7 +173,7 @@ def _patience_s(call: Call, route: Route) -> float | None:
 async def _save_witness(call: Call, route: Route, answer: object) -> None:
     """Before a change is confirmed."""
     services = call.services
-    if isinstance(receipt := answer.receipt if isinstance(answer, UploadState) else answer, Receipt):
+    if isinstance(receipt := answer.receipt if isinstance(answer, UploadState | Found) else answer, Receipt):
         await services.confirm_receipt(receipt)
     elif isinstance(answer, Withdrawal):
         await services.confirm_change("the withdrawal is in force")

@@ -137,9 +137,14 @@ class Services:
             raise Unavailable(f"the receipt is not safe yet, since {error}") from error
 
     async def confirm_change(self, what: str) -> None:
-        """For a change that protects a site, which an old copy of the ledger must not undo."""
+        """For a change that protects a site, which an old copy of the ledger must not undo.
+
+        No site is sure to send it again, as it would an upload. So a recovery must find it after a power cut too.
+        """
         try:
-            await self.store.confirmer.confirm(self.mirror.position.revision, CHANGE_WAITS_S)
+            await self.store.confirmer.confirm(revision := self.mirror.position.revision, CHANGE_WAITS_S)
+            if not await self.store.memory.has_noted(revision, CHANGE_WAITS_S):
+                raise Unavailable(f"node {self.store.node} has not saved its copy of the ledger", "disk_full")
         except Unavailable as error:
             raise Unavailable(
                 f"{what}, but an old copy of the ledger could undo that, since {error}. Then repeat this", error.code

@@ -166,6 +166,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         fold=model.versions[model.version].exact_manifest,
         fold_lacks=status.fold_lacks(services.view, model),
     )
+    if answer.receipt and answer.receipt.round > answer.version:
+        await services.confirm_receipt(answer.receipt)
     published = services.view.revision_of(key_of.version(model.name, model.version))
     await services.store.confirmer.try_to_confirm(published, ANSWER_WAITS_S)
     if call.response is None:

@@ -30,8 +30,8 @@ async def _set_token(call: Call, name: str, hashed: str | None) -> None:
     await change(
         call, about("admin/", name), lambda view: people.set_token(view, name, hashed, by, host.wall(), own), hashed
     )
-    if name != call.admin:  # A caller whose own token has ended could not ask again.
-        await call.services.confirm_change("the token has ended")
+    own_advice = " (an owner can give you another)" if name == call.admin else ""
+    await call.services.confirm_change(f"the token has ended{own_advice}")
 
 
 @routes.add("GET", ADMINS, Access.ADMINS, answer=list[AdminStatus])

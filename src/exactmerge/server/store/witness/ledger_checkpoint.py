@@ -16,10 +16,10 @@ from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.identity import withdrawal
 from exactmerge.rounds.review import returning
 from exactmerge.rounds.state.lasting import Lasting
-from exactmerge.rounds.state.lineage import NOWHERE
+from exactmerge.rounds.state.lineage import NOWHERE, Position
 from exactmerge.rounds.state.view import View
 from exactmerge.server import host
-from exactmerge.server.asyncio_tools import spawn
+from exactmerge.server.asyncio_tools import Signal, spawn
 from exactmerge.server.replica.mirror import RUSH_TABLES, Mirror
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.holdings import Holdings
@@ -57,6 +57,8 @@ class Memory:
         self._on_disk: tuple[Witness, int] | None = None  # with the incarnation that saved it
         self._keeping: asyncio.Task[None] | None = None  # the last save that answers may wait for,
         self._keeping_since = 0.0  # and when it began
+        self._noted_to = self._note_wanted_to = 0  # revisions: of the note on the disk, and that an answer waits for
+        self._noting = Signal()  # when either has moved
         self._missed_by, self._is_pruned = "", asyncio.Event()
         self._at_start: Witness | None = mirror.witness  # until the folder is ready for the mirror's ledger
         self._saving = {WITNESS: asyncio.Lock(), NOTE: asyncio.Lock()}
@@ -164,6 +166,16 @@ class Memory:
                 break
         return self.saved_to >= revision
 
+    async def has_noted(self, revision: int, patience_s: float) -> bool:
+        """The same for the note, once the view has that revision."""
+        self._note_wanted_to = max(self._note_wanted_to, revision)
+        self._noting.fire()
+        return await self._noting.until(lambda: self._noted_to >= revision, patience_s)
+
+    def _note_saved(self, position: Position) -> None:
+        self._noted_to = position.revision
+        self._noting.fire()
+
     async def keep_witness(self) -> None:
         while True:
             if (self.witness, self._holdings.incarnation) != self._on_disk:  # Its folder may be emptied.
@@ -181,8 +193,13 @@ class Memory:
         mirror.take_touched()
         size = await self._save(NOTE, Note.of(view))
         rest_until = host.now() + size / NOTE_BYTES_PER_S
+
+        def is_awaited() -> bool:
+            return noted.revision < self._note_wanted_to <= view.position.revision
+
         while True:
-            await asyncio.sleep(LOOK_S)
+            self._note_saved(noted)
+            await self._noting.until(is_awaited, LOOK_S)
             keys = mirror.take_touched() if view.position != noted else []
             is_outdated |= log_bytes > size or not {key.partition("/")[0] for key in keys} <= RUSH_TABLES
             is_replaced = mirror.view is not view or self._holdings.incarnation != incarnation  # or its folder emptied
@@ -195,7 +212,7 @@ class Memory:
                 log_bytes += await self._in_turn(NOTE, partial(self.folder.append, sequel))
             except Unavailable:  # The whole note has room that is kept for it.
                 break
-        await asyncio.sleep(max(0.0, rest_until - host.now()))
+        await self._noting.until(lambda: self._noted_to < self._note_wanted_to, rest_until - host.now())
 
     async def save_last(self) -> None:
         """Once the node has stopped following the ledger."""
