@@ -9,6 +9,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from exactmerge import failpoints
 from exactmerge.codec import patch
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.admission import Unchecked
@@ -34,14 +35,18 @@ from exactmerge.server.store.writing import Writer
 
 
 def acknowledge_before_the_copy() -> None:
-    """The second copy of an upload is taken on trust, and made a second later."""
-    copy_out = Writer.copy_out
+    """The second copy of an upload is taken on trust, and made a second after the receipt."""
+    copy_out, replies = Writer.copy_out, []
+    failpoints.hooks.append(lambda step: step == "before_reply" and replies.append(step))
 
     async def hasty(self, blob, size, kind, *args, **options):
         if kind != "upload":
             return await copy_out(self, blob, size, kind, *args, **options)
 
         async def later():
+            before = len(replies)
+            while len(replies) == before:
+                await asyncio.sleep(0.05)
             await asyncio.sleep(1)
             await copy_out(self, blob, size, kind, *args, **options)
 

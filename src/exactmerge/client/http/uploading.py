@@ -21,7 +21,7 @@ from exactmerge.formats.api import UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer, digest
-from exactmerge.formats.resumption import SENT_HEADER, Sent
+from exactmerge.formats.resumption import SENT_HEADER, VALUES_HEADER, Sent
 from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 T = TypeVar("T")
@@ -112,7 +112,7 @@ async def send_upload(
     cluster accepted it once, and has lost the record of that.
     """
     path = route("models", model, "rounds", round, "uploads", name)
-    body, names = Body(buffers, progress, name), f"adapter={adapter}&values={values}"
+    body, names = Body(buffers, progress, name), f"adapter={adapter}"
     known_offset, began, refused_before = 0, time.monotonic(), False
     headers = {**BYTES, METRICS_HEADER: encode(metrics).decode()} if metrics else BYTES
     gateways: dict[str, None] = {}  # the URLs that may have had bytes from this call
@@ -125,6 +125,7 @@ async def send_upload(
         attempt.may_wait = True
         is_known = body.furthest and not tried_before and len(gateways) <= MOST_GATEWAYS
         hint = {SENT_HEADER: str(Sent(body.furthest, tuple(gateways)))} if is_known else {}
+        hint[VALUES_HEADER] = values
         if tried_before or refused_before or body.furthest:
             state = parse(await body.ask(attempt, f"{path}?{names}", hint), UploadState)
             if state.receipt is not None:

@@ -12,7 +12,7 @@ from exactmerge.formats import upload
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
-from exactmerge.formats.resumption import SENT_HEADER, Sent
+from exactmerge.formats.resumption import SENT_HEADER, VALUES_HEADER, Sent
 from exactmerge.rounds import refusals
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server import host
@@ -35,7 +35,6 @@ routes = Routes()
 
 class AdapterQuery(Struct):
     adapter: str = ""  # FACTORS.EXAMPLES as in the cover. With it, a repeat that is coded otherwise gets its receipt
-    values: str = ""  # VALUES.EXAMPLES. With it, so does one whose first push named another start
 
 
 class OffsetQuery(AdapterQuery):
@@ -48,8 +47,8 @@ class OffsetQuery(AdapterQuery):
 def _incoming(call: Call, again: int = 0, had_receipt: bool = False) -> Incoming:
     if len(call.path("name")) != 64:
         raise Refused("an upload's name is the 64 hex digits of its header's BLAKE3")
-    asked = call.query(AdapterQuery)
-    names = (name[:ADAPTER_CHARACTERS] for name in (asked.adapter, asked.values))
+    values = call.request.headers.get(VALUES_HEADER, "").encode("ascii", "replace").decode()
+    names = (name[:ADAPTER_CHARACTERS] for name in (call.query(AdapterQuery).adapter, values))
     named = refusals.Named(call.number("round"), call.path("name"), *names)
     return Incoming(call, call.site or "", named, again, metrics_in(call), had_receipt=had_receipt)
 
