@@ -115,6 +115,8 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A retry storm that outlived its cause](retry-storm.md)
 - [A node with no file left for a connection](full-node.md)
 - [Sockets and TLS on native threads](sockets.md)
+- [One queue for all that waits on a node](one-queue.md)
+- [A checked start belongs to its upload](resuming-in-place.md)
 
 ## Storage
 
@@ -141,6 +143,8 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Only an order moves a seat](only-an-order-moves-a-seat.md)
 - [An orderly reboot beside a dead member](orderly-reboots.md)
 - [The ledger's members and recoveries under load](ledger-under-load.md)
+- [Every order ends](every-order-ends.md)
+- [One reader of the whole ledger](reading-the-ledger.md)
 
 ## Backups, restores and recovery
 
@@ -157,6 +161,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [The operator's word for a loss](word-for-a-loss.md)
 - [Every round that comes back is held](rounds-that-come-back.md)
 - [Recovery, followed by the manual and attacked](recovery-tested.md)
+- [A second witness for what is confirmed](second-witness.md)
 
 ## Rounds and their administration
 
@@ -169,6 +174,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Having sites take turns](sampling.md)
 - [Presence](presence.md)
 - [Warnings that are not defaults](defaults.md)
+- [One name for an adapter, by every route](one-name-for-an-adapter.md)
 
 ## Scores and the dashboard
 
@@ -198,6 +204,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Updates that three sites do not hide](exposure.md)
 - [Differential privacy at a site](training-privacy.md)
 - [A site declares a withdrawal](withdrawal.md)
+- [A withdrawal has an id, and a pull names all of them](withdrawals-by-id.md)
 
 ## A site's transfers
 
@@ -250,6 +257,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Where a record starts and ends](formatted-records.md)
 - [Giving a template its tool calls](tool-calls.md)
 - [Text from a pipe needs `--lines`](piped-text.md)
+- [Finding a table from its shape](table-shapes.md)
 
 ## Training at a site
 
@@ -263,6 +271,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A kit for a clinic's IT person](site-kits.md)
 - [Resting a site, and seeing who holds a round up](steering-sites.md)
 - [Many sites from one model](simulating.md)
+- [Measuring what a model does with the end of its input](probing-models.md)
 
 ## Carried and late work
 

@@ -101,6 +101,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Quick rounds showed no bytes](quick-rounds-show-no-bytes.md)
 - [A round's bytes stopped counting after a restart](bytes-after-a-restart.md)
 - [Folded versions had no turnaround](folded-versions-have-no-turnaround.md)
+- [A cap for one site let another's wrong claim through](cap-bears-out-anothers-claim.md)
 
 ## Receipts and repeated pushes
 
@@ -131,6 +132,14 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A form that was set aside was told that its start was wrong](set-aside-form-called-wrong-start.md)
 - [New training got the receipt of an undone round](undone-round-reported-as-pushed.md)
 - [An upload that counted with `--assume-start` was called refused when repeated without it](unvouched-repeat-refused.md)
+- [An adapter counted again after a take-over](adapter-counts-again-after-take-over.md)
+- [An adapter with extras counted in two rounds](adapter-with-extras-counts-twice.md)
+- [A pack that counts is refused as `moved` after a take-over](counted-pack-is-refused-as-moved.md)
+- [Two refusals left without a look at the receipts](counted-push-is-refused-before-the-lookup.md)
+- [A form had another name than the same adapter's pack](form-has-another-name-with-groups.md)
+- [A rollback that gave a version up forgot its receipts](give-up-forgets-receipts.md)
+- [A node that was behind refused a resumed site as paused](stale-node-refuses-resumed-site.md)
+- [Factors from memory counted in every round, if they were vouched for](vouched-factors-count-twice.md)
 
 ## A site's pulls, pushes and waits
 
@@ -166,6 +175,12 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A site was not told that a restore had undone its version](waiting-site-misses-restore.md)
 - [A site waited for a round that it had missed, even after a restore](waits-for-missed-round-after-restore.md)
 - [A withdrawn merge was served as the published version](withdrawn-merge-served-as-version.md)
+- [The cache of a fetch ahead takes the next pull's room](cache-takes-the-next-pulls-room.md)
+- [After `check FILE`, `pull --wait` skips a round](check-makes-pull-skip-a-round.md)
+- [A flipped bit in a kept start keeps its upload out](damaged-count-keeps-an-upload-out.md)
+- [A Learner's own fetch ahead makes its next load fail](fetch-ahead-fails-the-next-load.md)
+- [A dead node's failure hid what a live one had said](last-failure-hid-the-cause.md)
+- [A resumed site and its round wait for each other](resumed-site-waits-for-its-round.md)
 
 ## Verifying a start
 
@@ -254,6 +269,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Without a proof, an adapter that stated an earlier start was merged](unproven-stale-base.md)
 - [The untouched pull of a Flan-T5 was called another model's](untied-t5-called-wrong.md)
 - [ZeRO and fused AdamW hid a base weight that was trained](zero-hides-trained-base.md)
+- [An FSDP run that resumed by torch's recipe lost its proof](sharded-resume-loses-its-proof.md)
+- [A stale DeepSpeed engine without ZeRO undid earlier rounds in a verified run](stale-engine-without-zero.md)
 
 ## A script's own hooks and patches
 
@@ -301,6 +318,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A watched hook crashed the script under vmap](watched-hook-crashes-under-vmap.md) (superseded)
 - [A watched hook was judged by one call](watched-hook-is-judged-once.md) (superseded)
 - [A factor of zero hid a hook](zero-factor-hides-a-hook.md) (superseded)
+- [Plain `train` on BigBird is refused for own code](bigbird-is-refused-as-own-code.md)
+- [A script that cleared its hooks trained another model, and was verified](cleared-hooks-train-another-model.md)
 
 ## Models, adapters and exports
 
@@ -328,6 +347,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [`--task` crashed on a head with a bare parameter](task-with-bare-parameter-crashes.md)
 - [A text-only site was refused for extras that its class does not have](text-site-of-model-with-extras-refused.md)
 - [A model with fused tensors could not be untied](untying-with-fused-tensors.md)
+- [A served classifier does not truncate](served-classifier-does-not-truncate.md)
+- [A site's `export --lora` could be 22% off](sites-adapter-has-the-grids-noise.md)
 
 ## Training records and chat templates
 
@@ -366,6 +387,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A model was served with a prompt that training never showed](think-only-in-a-prompt.md)
 - [Processes shared a pipe out at random](torchrun-splits-pipe.md)
 - [An upload left although its records were removed while it waited in line](withdrawn-while-in-line.md)
+- [A pull on overlayfs links a file that is mapped for writing](overlayfs-hides-a-writable-map.md)
+- [`records` let unnamed cells through, and refused ordinary files](tables-read-by-their-names.md)
 
 ## Training with `train` or a `Learner`
 
@@ -416,6 +439,17 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [TRL's wrappers piled up until the stack overflowed](trl-wrappers-pile-up.md)
 - [`train` succeeded for a site with no upload](until-succeeds-with-no-round.md)
 - [A restart sent steps that the site had held back](withheld-steps-resumed.md)
+- [A Learner said that an accepted push had failed](accepted-push-is-said-to-fail.md)
+- [A compiled Learner failed at its ninth step](compiled-learner-fails-at-its-ninth-step.md)
+- [A Learner sent another loss than its trainer's](learner-sends-an-untrained-loss.md)
+- [A Learner sits out after `round clear-precedent`](learner-sits-out-after-clear-precedent.md)
+- [One long text crashes a RoBERTa classifier](long-text-crashes-roberta.md)
+- [`train` let PaliGemma see the tokens that it was to predict](paligemma-sees-its-answers.md)
+- [A private BART classifier crashes under a deadline](private-bart-classifier-crashes.md)
+- [`simulate` scrambled a head of over ten numbered classes](simulate-scrambles-numbered-classes.md)
+- [A switch of versions ran under a script's autocast](switch-under-autocast.md)
+- [A Learner on experts aborted in a pull](threads-free-one-gradient-twice.md)
+- [No XLNet classifier can be trained or scored](xlnet-classifier-crashes.md)
 
 ## Carried and late work
 
@@ -448,6 +482,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A SIGTERM cut the upload of a round that had begun ahead](sigterm-cuts-the-last-upload.md)
 - [`pull --carry` dropped the steps after a pushed checkpoint](steps-after-a-pushed-checkpoint.md)
 - [`pull --carry` passed over a wrong folder, and the corrected pull waited out the round](wrong-folder-is-passed-over.md)
+- [A paused site sends its work in hand after the resume](paused-site-keeps-its-work.md)
+- [After a power cut or a full disk, verified work could not be carried](power-cut-stops-a-carry.md)
 
 ## Privacy and exposed updates
 
@@ -489,6 +525,25 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A repeated round is not flagged once the rollback before its twin has expired](twin-behind-an-expired-rollback.md)
 - [A private site's count of records left it before any charge](uncharged-count-leaves.md)
 - [A budget that could not be looked at counted as none](unreadable-budget-counts-as-none.md)
+- [A folder that was `behind` never told a restored cluster of its withdrawal](behind-folder-never-tells-of-withdrawal.md)
+- [A model card showed one site's figures](card-shows-one-sites-figures.md)
+- [A version that gave one site's update away was published with only a flag](exposed-version-is-published.md)
+- [The kit's step installed the old records after a refused export](kit-installs-old-records.md)
+- [A slow upload with a large part shut out other uploads, and backups](large-parts-held-memory-at-a-sites-pace.md)
+- [An old folder withdrew the upload of a site that was enrolled anew](old-folder-withdraws-new-upload.md)
+- [One record changed how 400 others were read](one-record-changed-the-others.md)
+- [A patient who opted out still counted in the open round](opt-out-misses-the-waiting-upload.md)
+- [A private round was charged although a withdrawal had made it void](private-round-charged-after-withdrawal.md)
+- [An opt-out was missed if another record read alike](removed-record-has-a-twin.md)
+- [A push that was tried again passed the setting epsilon](retried-push-passes-epsilon.md)
+- [A round that had come back kept a withdrawn upload for a fetch that never happened](returned-round-keeps-withdrawn-upload.md)
+- [A second withdrawal was confirmed and not recorded](second-withdrawal-taken-for-a-repeat.md)
+- [An undone take-over forgot that a site trains privately](undone-take-over-forgets-private-rounds.md)
+- [A withdrawal in an outage was lost if the site had been taken over](withdrawal-in-outage-lost-at-take-over.md)
+- [One withdrawal stopped a federation of three until a discard](withdrawal-stops-a-federation-of-three.md)
+- [The very adapter that was withdrawn counted in the next round](withdrawn-adapter-counts-in-next-round.md)
+- [A withdrawn upload was published, and the approver was not told](withdrawn-upload-approved-unawares.md)
+- [Work on a version that a restore had lost outlived a withdrawal](work-on-lost-version-outlives-withdrawal.md)
 
 ## Scores and the best version
 
@@ -525,6 +580,14 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A withdrawn score replaced its correction after all](scores-with-one-turn.md) (partly superseded)
 - [`status` and a site's `pull --version best` passed over the last scores](status-lags-the-scores.md)
 - [The best version could expire before it was ranked](unranked-versions-expire.md)
+- [`evaluate --export` misread an FP8 base with ragged blocks](evaluate-misreads-an-fp8-base.md)
+- [Late scores killed a node](late-scores-overrun-memory.md)
+- [Padding changed a classifier's score](padding-changes-a-score.md)
+- [`evaluate --export --quantize` crashes on a classifier's adapter](quantized-evaluate-crashes-on-a-head.md)
+- [A request for scores quantizes a classifier's head](request-quantizes-a-classifiers-head.md)
+- [A held-out loss had a router's penalty in it](score-has-the-routers-penalty.md)
+- [Scores that waited kept each other waiting](scores-keep-each-other-waiting.md)
+- [The best version was one that a rollback had undone](undone-version-is-the-best.md)
 
 ## The dashboard
 
@@ -561,6 +624,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The table gave sites the wrong states](dashboard-wrong-states-of-sites.md)
 - [The overview named an older version as the newest](overview-names-older-version.md)
 - [Under a scoring crowd the dashboard named no best version, and called its node silent](ranking-outlasts-the-dashboard.md) (superseded)
+- [Ten things that the dashboard gets wrong or leaves out](dashboard-tells-wrong.md)
 
 ## Tokens and take-overs
 
@@ -621,6 +685,10 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A token came back that had been ended after its model's deletion](token-of-a-deleted-heir-returns.md) (superseded)
 - [Undoing a recovery to a snapshot expired active tokens](undone-recovery-expires-tokens.md)
 - [After a wrong copy of the ledger, the right one revoked a site that had been let back in](wrong-copy-revokes-a-later-token.md) (superseded)
+- [`site set` and `site cap` confirmed limits for a site that had been taken over](limits-for-moved-site-are-void.md)
+- [A new token at a model that the site had left forgot its withdrawal](new-token-at-left-model-forgets-withdrawal.md)
+- [`pull --version` never follows a take-over](scoring-pull-misses-a-take-over.md)
+- [After a take-over, a site's leaving published a round of two](take-over-lowers-default-minimum.md)
 
 ## Erasing a site
 
@@ -665,6 +733,9 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A site's name passed for a model's, and hid another site's erasure](site-name-reads-like-a-model.md)
 - [The draft of a killed backup's snapshot kept an erased site for good](snapshots-draft-stays.md)
 - [A node that came back wrote an erased name into the log](waiting-line-names-an-erased-site.md)
+- [An erased site's address stayed in the log](erased-sites-address-stays-in-log.md)
+- [Many erasures in one round overflow its key](many-erasures-overflow-the-round.md)
+- [An erased site's namesake cannot resume an upload in its first round](namesake-cannot-resume.md)
 
 ## The admin log
 
@@ -736,6 +807,15 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A partial snapshot left a model out, or kept a sealed upload](salvage-takes-wrong-state.md)
 - [A seal or an erasure during a backup failed it](seal-during-a-backup-fails-it.md)
 - [A backup's storage was put back unnoticed](storage-put-back.md)
+- [Enrolling a revoked site again after a restore lifted its `epsilon` and cap](enrolling-revoked-site-lifts-its-limits.md)
+- [Files of later rounds outlast a restore, and stop the rounds](later-rounds-files-outlast-a-restore.md)
+- [A new cluster restored a storage that was put back, without a word](new-cluster-restores-a-storage-that-was-put-back.md)
+- [After a restore, a paused site gave up its confirmed upload for good](paused-site-gives-up-confirmed-upload.md)
+- [A restore brought news of a withdrawal, and left the upload in a running model's round](restore-leaves-withdrawn-upload-at-running-model.md)
+- [A restore passed over the old cluster's last snapshot if that had no models](restore-passes-over-snapshot-without-models.md)
+- [A site that is ahead of a restored model waits unseen](site-ahead-of-a-restore-is-unseen.md)
+- [Beside a stuck fold, a backup waits a minute for each lost file](stuck-fold-holds-up-a-backup.md)
+- [Third copies crowd out a restore](third-copies-crowd-out-a-restore.md)
 
 ## Recovery and rollbacks of the ledger
 
@@ -800,6 +880,12 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Two recoveries brought back a site's laxer epsilon and cap](wrong-recovery-brings-back-an-exemption.md) (superseded)
 - [A recovery from too old a copy made the next one drop the seal](wrong-recovery-drops-safeguards.md)
 - [Three confirmations that a rollback of the ledger still undoes](receipts-and-tokens-without-a-second-witness.md)
+- [A new name at the old address made `recover` misjudge a working ledger](new-name-at-the-old-address.md)
+- [A node read a large ledger again without end](node-rereads-large-ledger.md)
+- [`recover --lost` took paused members for lost](paused-members-passed-as-lost.md)
+- [A confirmed upload was in no copy that `recover` could use](receipt-in-no-copy-of-the-ledger.md)
+- [A recovery could take a wrong volume of scores without a word](recovery-takes-a-volume-that-moved-up.md)
+- [Two nodes of three went on without an upload or a revocation that the third had confirmed](two-nodes-serve-ledger-without-a-receipt.md)
 
 ## The ledger's members
 
@@ -863,6 +949,18 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A member whose log could not be read said that it had none](unreadable-log-counts-as-empty.md)
 - [A slow watch skipped writes, and its node kept a false view](watch-skips-changes.md)
 - [A sound member counts as rebooted, and waits for a dead one](sound-member-counts-as-rebooted.md)
+- [An old host whose disk could not be written kept its successor out](broken-host-kept-its-successor-out.md)
+- [An emptied member's answer revived a replaced ledger](emptied-member-spoke-for-old-seats.md)
+- [`cluster found` on retired hosts retired the live ledger](founding-on-retired-hosts.md)
+- [A full disk on another member left the moved seat without a vote](full-disk-left-a-seat-without-a-vote.md)
+- [A log that was put back past its note was trusted](log-put-back-past-its-note.md)
+- [A member that resumed from a snapshot of its memory passed for sound](member-resumed-from-a-snapshot.md)
+- [On a large ledger, a new member never got its vote](new-member-never-votes-on-large-ledger.md)
+- [Nodes with their changed folders lost the members that had yet to be replaced](nodes-forgot-present-members.md)
+- [A successor that could not reach the old leader never voted](successor-cut-off-from-the-leader.md)
+- [A successor did not get a raised quota](successor-lacked-the-quota.md)
+- [A successor took another member's seat](successor-took-another-seat.md)
+- [Successors of all members waited for ever](successors-of-all-members-waited.md)
 
 ## Disks and stored files
 
@@ -911,6 +1009,11 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A file whose name was never synced counted as a copy](unsynced-name-counts.md)
 - [The room that was kept for a version left out its heads](version-room-leaves-out-heads.md)
 - [A round that waited for a lost upload kept its other uploads at two copies](waiting-round-keeps-two-copies.md)
+- [A published version could rest on two copies of an upload for minutes](deferred-version-rests-on-two-copies.md)
+- [A hung mount silenced its node](hung-mount-stops-the-loop.md)
+- [Beside nearly full disks, new blobs stayed at two copies](new-blobs-stay-at-two-copies.md)
+- [An orderly stop threw away the uploads under way](orderly-stop-dropped-starts.md)
+- [One site's breaking link wiped out the others' starts](starts-grew-as-a-square.md)
 
 ## Draining and replacing nodes
 
@@ -967,6 +1070,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [One slow node of three held up its sites for minutes](slow-node-among-three.md)
 - [A steady but slow push was cut and given up](slow-push-is-cut.md)
 - [A proxy's 521 ended a wait](wait-ends-on-proxy-5xx.md)
+- [A connection that sends one byte keeps its place for 15 s](begun-strangers-keep-their-places.md)
+- [Sites waited 50 s at a node that had hung up on them](hang-up-went-unheard.md)
 
 ## Memory and load
 
@@ -1003,6 +1108,22 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Three faults of a fold on 16 servers](faults-of-a-wide-fold.md)
 - [The shared heads took a node's address space](heads-take-the-address-space.md)
 - [A replaced worker had a low priority, and a stopped one outlived its node](workers-and-their-parent-thread.md)
+- [A crowd that catches up gets copies that no budget counts](catching-up-crowd-gets-copies.md)
+- [Sites that catch up take all of a peer's connections](catching-up-takes-a-peers-connections.md)
+- [A closed round waited without bound for its memory](closed-round-never-gets-its-memory.md)
+- [A crowd's first pulls each get a copy of the origin](first-pulls-copy-the-origin.md)
+- [A fold never ended beside a busy model](fold-starves-beside-busy-models.md)
+- [The view of a large ledger is in no plan](large-view-is-in-no-plan.md)
+- [The most matrices overrun the smallest node](most-matrices-overrun-a-small-node.md)
+- [Pushes gave up at a node that was only busy](pushes-gave-up-in-a-rush.md)
+- [Resumed uploads never ended at a slow node](resumes-that-never-ended.md)
+- [Each search for a receipt reads the volumes for itself](searches-for-receipts-read-alone.md)
+- [One slow archive shuts out all others](slow-archive-shuts-out-others.md)
+- [A slow node keeps the uploads that it has begun to check](slow-node-keeps-begun-uploads.md)
+- [A slow first pull cuts others' archives](slow-pull-cuts-others-archives.md)
+- [A slow first pull holds up quick ones](slow-pull-holds-up-quick-ones.md)
+- [A small model's upload waited for another model's whole rush](small-model-waits-for-a-rush.md)
+- [Each waiting archive keeps a plan of its own](waiting-archives-keep-their-plans.md)
 
 ## Deployment and upgrades
 
@@ -1018,6 +1139,9 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Another model took over an upload that 0.5.0 had kept](old-upload-given-to-other-model.md)
 - [A node that was stopped could end in a segmentation fault](stop-ends-in-segfault.md)
 - [A full disk left a server that `down` could not find](up-on-full-disk.md)
+- [Any restart of a member's pod waited for a dead member](chart-had-no-orderly-shutdown.md)
+- [A node ended without a word](node-ends-without-a-word.md)
+- [The sites' image could not quantize](site-image-cannot-quantize.md)
 
 ## Tests and benchmarks
 
@@ -1033,3 +1157,4 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The independent check called the last round's uploads lost](stuck-run-calls-uploads-lost.md)
 - [The test of a worker's memory depended on the tests before it](worker-memory-test-depends-on-order.md)
 - [A pull failed while the nodes had no room to make a syndrome](waiting-for-a-syndrome.md)
+- [The transport's bound on memory measured the sanitizer's quarantine](quarantine-passes-for-a-leak.md)
