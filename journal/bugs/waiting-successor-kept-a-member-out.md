@@ -1,0 +1,11 @@
+# A successor that waited for a member kept it from rejoining
+
+**Found by** a model-run test of the orders that move a seat.
+
+**How it showed.** Two moves were ordered. The first successor lost power as it caught up, and the other old host returned with an empty disk. After 120 s that seat had no vote, and the move had not begun.
+
+**Cause.** For the learner's place, `Voters._keeps_place` ranks a successor above a retired member, even if it runs no etcd. The successor waits for that member, and does not give the place back.
+
+**Fix.** Open.
+
+**Test.** `test_a_member_rejoins_though_the_successor_of_another_has_left_its_learner_behind` in `tests/recovery/test_open_orders.py`.
