@@ -11,10 +11,11 @@ Three facts were missing: whom a successor replaces, whether the later steps can
 |---|---|
 | A successor's settings name its predecessors by address | [The wrong seat](bugs/successor-took-another-seat.md) |
 | No vote is removed until most members have just stored an edition of the charter, and no other seat lacks one | [A seat without a vote beside a full disk](bugs/full-disk-left-a-seat-without-a-vote.md) |
-| For the one learner's place, a member that stays outranks a successor, and that a retired host | [A broken old host](bugs/broken-host-kept-its-successor-out.md) |
+| For the one learner's place, a member that stays outranks a successor, and that a retired host [while its etcd runs](bugs/waiting-successor-kept-a-member-out.md) | [A broken old host](bugs/broken-host-kept-its-successor-out.md) |
 | A leader that cannot reach a successor hands over, once | [A successor behind a firewall](bugs/successor-cut-off-from-the-leader.md) |
+| A leader hands over to let its own successor in | [A firewall that is closed one way](bugs/successor-could-not-call-the-leader.md) |
 | Supervisors and nodes follow every charter that they are told of | [Successors](bugs/successors-of-all-members-waited.md) and [nodes](bugs/nodes-forgot-present-members.md) that knew no member |
-| Hosts are compared by address | [`--lost`](bugs/paused-members-passed-as-lost.md) and [a new name](bugs/new-name-at-the-old-address.md) |
+| Hosts are compared by address | [`--lost`](bugs/paused-members-passed-as-lost.md), [a new name](bugs/new-name-at-the-old-address.md), [a freed one](bugs/successor-went-by-its-name.md) and [a second one](bugs/renamed-successor-stayed-a-standby.md) |
 
 ## What we weighed
 
@@ -29,6 +30,9 @@ Three facts were missing: whom a successor replaces, whether the later steps can
 `tests/deploy/order_model.py` runs the real `Voters` and `seat_to_take` against a list of members and two keys, and switches hosts at random at every call. It has up to three orders on three or five seats.
 Hosts are off, emptied, full, unable to start etcd, or cut off. Each order must end in its own seat if only replaced hosts fail. Otherwise it must cost no vote, give a cause, and end once the fault does.
 Its first 150 seeds found two faults in the new rules: the one above, and an old id that had given up its address and was not counted as its seat's vote. After that, 800 seeds of each story ended. With any of four rules left out, it fails.
+
+A second test on real processes then found seven bugs. The model had missed those of the moves because its cuts went both ways, its names were addresses, and no fault began during a move.
+It now has firewalls that are closed one way or for etcd alone, names and orders that change, and a learner that was left behind. It has no recovery and no nodes.
 
 ## What remains
 

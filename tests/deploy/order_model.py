@@ -40,6 +40,14 @@ class Host:
     is_broken: bool = False  # Its folder can be made, but etcd never starts from it.
     said: str = ""
 
+    @property
+    def address(self):
+        return self.config.seat.address.partition(":")[0]
+
+    def rename(self, name):
+        members = {other: seat for other, seat in self.config.members.items() if seat != self.config.seat}
+        self.config = replace(self.config, name=name, members=members | {name: self.config.seat})
+
     def store(self, charter):
         if self.charter and self.charter.precedes(charter) and not self.is_full:
             self.charter = charter
@@ -47,12 +55,14 @@ class Host:
 
 class World:
     def __init__(self, seats, orders, seed):
-        """`orders` has each successor's predecessor."""
+        """`orders` has each successor's predecessor. Hosts go by their addresses, and are first named so too."""
         self.rng, self.ids, self.revisions, self.orders = Random(seed), count(1), count(1), orders
         self.first = Charter("1", {name: seat_at(name) for name in seats})
         last = {name: seat_at(name) for name in (*seats, *orders) if name not in orders.values()}
         retired = tuple(seat_at(old).peer_url for old in orders.values())
-        self.hosts, self.members, self.keys, self.cuts = {}, {}, {}, set()
+        self.hosts, self.members, self.keys = {}, {}, {}
+        self.cuts, self.peer_cuts = set(), set()  # of all ports, and of those between two etcds
+        self.firewalls = set()  # each drops one host's calls to another
         for name in (*seats, *orders):
             config = MemberConfig(name=name, cluster="", members=self.first.seats, dir=Path(), pid_file=Path())
             if name in orders:
@@ -71,7 +81,11 @@ class World:
         return host.is_on and not host.is_broken and host.id in self.members
 
     def reaches(self, one, other):
-        return other.is_on and frozenset([one.config.name, other.config.name]) not in self.cuts
+        pair = (one.address, other.address)
+        return other.is_on and frozenset(pair) not in self.cuts and pair not in self.firewalls
+
+    def connects(self, one, other):
+        return self.reaches(one, other) and frozenset([one.address, other.address]) not in self.peer_cuts
 
     @property
     def voters(self):
@@ -87,12 +101,13 @@ class World:
         if len(able) <= len(self.voters) // 2:
             return False
         self.leader = self.leader if self.leader in able else self.rng.choice(list(able))
-        return self.runs(host) and self.reaches(host, able[self.leader])
+        return self.runs(host) and self.connects(able[self.leader], host)
 
     def standing(self, host):
         voters, places = frozenset(self.voters), {(each.id, each.peer_urls[0]) for each in self.members.values()}
         log = Log(host.id, 1, (1, 1), 1, 1, voters, voters, places=frozenset(places)) if self.runs(host) else Log()
-        return Standing(host.config.seat, host.charter, log, running=self.runs(host), silent_s={})
+        state = {"running": self.runs(host), "silent_s": {}, "replaces": host.config.replaces}
+        return Standing(host.config.seat, host.charter, log, **state)
 
     def answer(self, host, path, request):
         """As etcd does."""
@@ -192,6 +207,10 @@ class Link(Calls):
         if not self._world.follows(host := await self._reach(url)):
             raise CallFailed(url, "it has no leader")
         return self._world.answer(host, path, request)
+
+    async def connects(self, url):
+        await self.wait()
+        return self._world.connects(self._host, self._world.hosts[url[len("http://") : -2]])
 
     async def ask(self, seat, path, *_, charter=None, **__):
         host = await self._reach(seat.supervisor_url)

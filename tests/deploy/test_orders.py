@@ -3,10 +3,11 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.deploy.member import standby, voters
 from exactmerge.deploy.member.voters import Voters
-from tests.deploy.order_model import World
+from tests.deploy.order_model import Link, World, seat_at
 
 SEEDS = 60
 
@@ -30,11 +31,13 @@ async def replace_failed_hosts(seed):
     """Each fault is one for which an operator replaces a host, and lasts. Successors are set up one by one, or not."""
     world, rng = drawn(seed)
     for new, old in list(world.orders.items())[: len(world.first.seats) // 2]:
-        fault = rng.choice(["none", "off", "full", "emptied", "broken", "cut"])
+        fault = rng.choice(["none", "off", "full", "emptied", "broken", "cut", "firewall", "peers cut"])
         host = world.hosts[old]
         host.is_on, host.is_full, host.is_broken = fault != "off", fault == "full", fault == "broken"
         host.id *= fault != "emptied"
         world.cuts |= {frozenset([old, new])} if fault == "cut" else set()
+        world.peer_cuts |= {frozenset([old, new])} if fault == "peers cut" else set()
+        world.firewalls |= {(new, old)} if fault == "firewall" else set()
     if rng.random() < 0.5:
         for new in list(world.orders)[1:]:
             world.hosts[new].is_on = False
@@ -67,7 +70,52 @@ async def hinder(seed):
     assert world.voting == wanted(world), seed
 
 
-@pytest.mark.parametrize("story", [replace_failed_hosts, hinder])
+async def leave_a_learner_behind(seed):
+    """A successor has lost power as it caught up, and so has a member, which returns empty. It may be retired too."""
+    world, rng = drawn(seed)
+    (new, old), *later = world.orders.items()
+    for name, _ in later:
+        world.hosts[name].is_on = False
+    await Voters(Link(world, world.hosts[new]), world.first, seat_at(old).client_url).amend(world.hosts[new].config)
+    world.hosts[rng.choice(sorted(world.first.seats.keys() - {old}))].id = 0
+    world.enrol(seat_at(new).peer_url, is_learner=True)
+    await world.settle()
+    assert world.voting == world.first.seats.keys() - {old} | {new}, seed
+
+
+async def change_orders(seed):
+    """While no successor can be stored, some get other names, or the first order is lost with a copy of `cluster/`."""
+    world, rng = drawn(seed)
+    stayers = [world.hosts[name] for name in world.first.seats]
+    for host in stayers:
+        host.is_full = True
+    forgotten, *others = world.orders
+    if others and rng.random() < 0.5:
+        for name in world.orders:
+            config, is_first = world.hosts[name].config, name == forgotten
+            retired = config.retired[:1] if is_first else config.retired[1:]
+            world.hosts[name].config, world.hosts[name].is_on = replace(config, retired=retired), is_first
+        await world.settle()
+        del world.orders[forgotten]
+        for name in (forgotten, *others):
+            world.hosts[name].is_on = name != forgotten
+    await world.settle()
+    names = rng.sample([*world.orders.values(), "new", "newer"], len(world.orders))
+    for new, name in zip(world.orders, names, strict=True):
+        world.hosts[new].rename(name)
+    for host in stayers:
+        host.is_full = False
+    for new, old in world.orders.items():  # one by one, so that a wrong seat shows
+        for other in world.orders.keys() - world.voting:
+            world.hosts[other].is_on = other == new
+        await world.settle()
+        assert new in world.voting and old not in world.voting, seed
+    charter = max((host.charter for host in world.hosts.values() if host.charter), key=lambda each: each.edition)
+    assert len(charter.seats) == len(stayers) and {*charter.seats.values()}.isdisjoint(charter.standbys.values()), seed
+    assert [charter.hosts[seat_at(new)] for new in world.orders] == names, seed
+
+
+@pytest.mark.parametrize("story", [replace_failed_hosts, hinder, leave_a_learner_behind, change_orders])
 async def test_every_order_ends(story):
     for seed in range(SEEDS):
         await story(seed)
@@ -75,6 +123,10 @@ async def test_every_order_ends(story):
 
 def all_that_are_retired(charter, _):
     return [name for name, seat in charter.seats.items() if seat in charter.retired]
+
+
+async def keep_place_by_rank(self, learner, rival):
+    return bool(learner and await self._calls.survey([learner])) and self._rank(learner) >= self._rank(rival)
 
 
 async def keep_leading(*_):
@@ -88,12 +140,14 @@ async def keep_leading(*_):
         (replace_failed_hosts, Voters, "make_way_for_successor", keep_leading),
         (hinder, standby, "_hindrance", lambda *_: ""),
         (replace_failed_hosts, standby, "_due", all_that_are_retired),
+        (leave_a_learner_behind, Voters, "_keeps_place", keep_place_by_rank),
     ],
     ids=[
         "a retired host keeps its rank",
         "a leader that is cut off leads on",
         "no step is looked at first",
         "any seat will do",
+        "a successor that waits keeps its place",
     ],
 )
 async def test_the_model_finds_what_each_rule_prevents(monkeypatch, story, owner, rule, broken):

@@ -47,6 +47,21 @@ def write(*arguments):
 data.write_private = write
 main()
 """
+# Runs the command. Its supervisor's calls to the URLs that the first argument lists fail, as behind a firewall.
+WALLED_OFF = """
+import sys
+from exactmerge.cli.main import main
+from exactmerge.deploy.member.calls import CallFailed, Calls
+walled, usual = sys.argv.pop(1).split(), Calls.call
+
+async def call(self, url, *arguments):
+    if url in walled:
+        raise CallFailed(url, "it does not answer")
+    return await usual(self, url, *arguments)
+
+Calls.call = call
+main()
+"""
 
 
 @pytest.fixture
@@ -224,6 +239,19 @@ def test_a_leader_that_cannot_reach_a_successor_hands_over(scene):
     order(scene, old := scene.leader())
     scene.start(3, program=("-c", CRASHING, "after_member_added"))
     eventually(lambda: scene.leader() != old)
+    scene.kill(3)
+    scene.start(3)
+    await_seats(scene, *{0, 1, 2} - {old}, 3)
+
+
+@pytest.mark.parametrize("is_named", [True, False], ids=["named", "settings of 0.10.1"])
+def test_a_successor_takes_the_seat_of_a_leader_that_it_cannot_call(scene, is_named):
+    order(scene, old := scene.leader())
+    if is_named:
+        name_predecessor(scene, 3, old)
+    seat = scene.config(old).seat
+    scene.start(3, program=("-c", WALLED_OFF, f"{seat.client_url} {seat.supervisor_url}"))
+    await_seats(scene, *{0, 1, 2} - {old}, 3)
 
 
 def test_a_successor_whose_quota_is_too_small_says_so_and_stays_out(scene):

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
@@ -25,6 +26,13 @@ from tests.ops.tools import request, until
 from tests.recovery.scenes import SeveralHosts, recover, recovering
 
 MEMBERS = ("ma", "mb", "mc")
+# Runs the command. As a successor it waits, so that the recovery comes before any move.
+NO_MOVES = """
+from exactmerge.cli.main import main
+from exactmerge.deploy.member import standby
+standby.seat_to_take = lambda *_: ("", "it is held back")
+main()
+"""
 
 
 def busy(hosts):
@@ -293,17 +301,20 @@ def test_nodes_that_get_no_new_settings_follow_the_moves_of_all_seats_at_once(ho
     assert_whole(hosts, before)
 
 
-def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_seats(hosts):
+@pytest.mark.parametrize("seats", [3, 5])
+def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_seats(hosts, seats):
     before = busy(hosts)
     shutil.copytree(hosts.cluster.dir, outdated := hosts.folder / "outdated")
     for old, new in zip(MEMBERS, ("md", "me", "mf"), strict=True):
         bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
-    bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mg", "mh"))  # Or the seats would move by themselves.
     hosts.kill("c")
-    hosts.start("md", "me", "mf", "mg", "mh")
+    if seats == 5:
+        bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mg", "mh"))
+    hosts.start(*("md", "me", "mf", "mg", "mh")[:seats], program=(sys.executable, "-c", NO_MOVES))
     hosts.start("c")  # Only this node gets new settings, and must not be sent to the old seats.
     hosts.wait_until_reachable()
     done = hosts.recover()
+    assert done["founded_from"]
     assert done["is_lossless"] and not done["nodes_behind"] and "has moved" not in (hosts.folder / "c.log").read_text()
     assert "would move it back" in recover("--dir", outdated, code=3)["message"]
     hosts.wait_for('"ready"')

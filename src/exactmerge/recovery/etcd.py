@@ -111,11 +111,8 @@ class EtcdHome:
                 raise Refused(doubt, "no_quorum")
 
     def _may_have_moved(self, old: Copy) -> bool:
-        """Whether the silent hosts could have most of its seats, through moves that no host which answers recalls."""
-        if old.ledger_id in self._worked or old.hosts == old.seats:
-            return False
-        newcomers = {name for name, seat in self._config.members.items() if seat not in old.hosts.values()}
-        return len(set(self._found.silent) - newcomers) > len(old.seats) // 2
+        """Through moves that no host which answers recalls. One that was seen to work has told its seats."""
+        return old.ledger_id in self._found.may_have_moved - self._worked
 
     def _doubt(self, lost: Collection[str]) -> str | None:
         if set(self._found.silent) <= set(lost) and lost:
@@ -130,8 +127,9 @@ class EtcdHome:
         for ledger_id in found.ledger_ids:
             # Most seats of one that was replaced long ago may be gone, and its end was settled then.
             may_be_elsewhere = found.silent and ledger_id not in found.replaced
-            could_start = may_be_elsewhere or any(copy.seats for copy in found.furthest(ledger_id))
-            if not await self._seats.retire(ledger_id) and could_start and (doubt := self._doubt(lost)):
+            charter = next((copy.charter for copy in found.furthest(ledger_id) if copy.charter), None)
+            could_start = may_be_elsewhere or charter
+            if not await self._seats.retire(ledger_id, charter) and could_start and (doubt := self._doubt(lost)):
                 raise Unavailable(f"the cluster is stopped until a recovery ends, but {doubt}", "no_quorum")
 
     async def found(self, view: View) -> None:

@@ -16,6 +16,7 @@ from msgspec import Struct, field
 from exactmerge.deploy.member.config import Charter, LedgerId, MemberConfig, Seat
 from exactmerge.deploy.member.pledges import Asker
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing
+from exactmerge.deploy.ports import accepts_connections
 from exactmerge.errors import ExactMergeError, clock_advice
 from exactmerge.rounds.state.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire
@@ -79,6 +80,9 @@ class Calls:
         about = {"asker": self.asker, "may_start": may_start}
         heard = await answers_of(seats, lambda seat: self.ask(seat, "survey", Standing, CALL_S, **about))
         return {seat: standing for seat, standing in heard.items() if standing.seat == seat}
+
+    async def connects(self, url: str) -> bool:
+        return await asyncio.to_thread(accepts_connections, url)
 
     async def status(self, url: str, timeout_s: float = CALL_S) -> Status:
         return await self.call(url, "maintenance/status", {}, Status, timeout_s)

@@ -24,6 +24,11 @@ class Seat(Struct, frozen=True, forbid_unknown_fields=True):
     peer_url: str
     supervisor_url: str
 
+    @property
+    def address(self) -> str:
+        """Its name, if another host has the one that it was given."""
+        return urlsplit(self.peer_url).netloc
+
 
 class Charter(Struct, frozen=True):
     """A ledger's id and seats. Each member keeps it with its data, and later editions are in the ledger too."""
@@ -41,8 +46,9 @@ class Charter(Struct, frozen=True):
     ordered: int = 0  # `reseated` of the settings that said so
 
     @property
-    def hosts(self) -> dict[str, Seat]:
-        return self.standbys | self.seats
+    def hosts(self) -> dict[Seat, str]:
+        """With their names, of which a successor may share one with a member."""
+        return {seat: name for name, seat in (*self.standbys.items(), *self.seats.items())}
 
     @property
     def last_order(self) -> int:

@@ -13,7 +13,6 @@ from itertools import takewhile
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import TypeVar
-from urllib.parse import urlsplit
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -24,6 +23,7 @@ from exactmerge.deploy.member.config import Charter, MemberConfig, Seat, load_me
 from exactmerge.deploy.member.copies import is_whole
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.reading import snapshot_at
+from exactmerge.deploy.member.standby import FEWEST_SEATS
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.state.ledger import Snapshot
 from exactmerge.server.ledger.etcd_gateway import CallFailed
@@ -58,7 +58,7 @@ class Copy(Struct, frozen=True):
         return self.charter.seats if self.charter else {}
 
     @property
-    def hosts(self) -> dict[str, Seat]:
+    def hosts(self) -> dict[Seat, str]:
         return self.charter.hosts if self.charter else {}
 
 
@@ -79,6 +79,7 @@ class Holdings(Struct, frozen=True):
     reseated: int = 0
     replaced: frozenset[str] = frozenset()
     seats: dict[str, Seat] = {}  # of each name among the answered and the silent
+    may_have_moved: frozenset[str] = frozenset()  # the ledgers of whose seats the silent hosts could have most
 
     @property
     def ledger_ids(self) -> list[str]:
@@ -123,11 +124,28 @@ class Seats:
         is_accounted_for = any(copy.seats for copy in copies) or not ended.isdisjoint(self._config.members.values())
         if not is_accounted_for and len(replaced) > len(self._config.members) // 2:  # They may still have the ledger.
             silent += replaced
+        may_have_moved = set[str]()
+        for charter in (copy.charter for copy in copies if copy.charter and self._can_move(copy.charter)):
+            unheard = [name for name, seat in self._retired_since(charter).items() if seat not in holdings]
+            if len(heirs := [*dict.fromkeys([*silent, *unheard])]) > len(charter.seats) // 2:
+                silent = heirs
+                may_have_moved.add(charter.id)
         answered = [name for seat, name in self._names.items() if seat in holdings]
         reseated = max((each.reseated for each in holdings.values()), default=0)
         succeeded = frozenset(ledger_id for each in holdings.values() for ledger_id in each.replaced)
         seats = self._config.retired_seats | {name: seat for seat, name in self._names.items()}
-        return Holdings(answered, silent, copies, reseated, succeeded, seats)
+        return Holdings(answered, silent, copies, reseated, succeeded, seats, frozenset(may_have_moved))
+
+    def _can_move(self, charter: Charter) -> bool:
+        """Only the settings may recall an order: a replaced host misses its own, and others can lose their data."""
+        return len(charter.seats) >= FEWEST_SEATS and bool(charter.standbys or self._config.retired)
+
+    def _retired_since(self, charter: Charter) -> dict[str, Seat]:
+        """The hosts that only the orders which it has missed tell of. Each may have taken a seat meanwhile."""
+        missed = max(0, self._config.reseated - charter.last_order)
+        last = self._config.retired[::-1][:missed]
+        retired = self._config.retired_seats.items()
+        return {name: seat for name, seat in retired if seat.peer_url in last and seat not in self._names}
 
     async def _holdings(self) -> dict[Seat, Holding]:
         holdings: dict[Seat, Holding] = {}
@@ -138,9 +156,8 @@ class Seats:
             holdings |= {seat: holding for seat, holding in answers.items() if holding.seat == seat}
             holdings = _with_latest_charters(holdings)
             for copy in (copy for holding in holdings.values() for copy in holding.copies):
-                for name, seat in copy.hosts.items():  # A replaced machine's name may be its successor's now.
-                    is_taken = name in self._names.values()
-                    self._names.setdefault(seat, urlsplit(seat.peer_url).netloc if is_taken else name)
+                for seat, name in copy.hosts.items():  # A replaced machine's name may be its successor's now.
+                    self._names.setdefault(seat, seat.address if name in self._names.values() else name)
         return holdings
 
     async def read(self, copy: Copy) -> Snapshot:
@@ -165,9 +182,14 @@ class Seats:
                 causes.append(str(error))
         raise Unavailable(f"no member that answers has an undamaged copy of the ledger: {'; '.join(causes)}")
 
-    async def retire(self, ledger_id: str) -> bool:
-        """Stop it for good at every seat that answers. Returns whether it can no longer commit a write."""
+    async def retire(self, ledger_id: str, charter: Charter | None = None) -> bool:
+        """Stop it for good at every seat that answers. Returns whether it can no longer commit a write.
+
+        They first get its `charter`, since all who know its present seats may have fallen silent since the survey.
+        """
         reached = await self._holdings()
+        if charter:
+            await answers_of(reached, lambda seat: self._calls.ask(seat, "hello", list[Charter], charter=charter))
         await answers_of(reached, lambda seat: self._calls.ask(seat, "retire", bool, SLOW_CALL_S, ledger_id=ledger_id))
         holdings = await self._holdings()
         done = {seat: each.retired[ledger_id] for seat, each in holdings.items() if ledger_id in each.retired}

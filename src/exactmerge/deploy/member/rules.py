@@ -50,6 +50,7 @@ class Standing(Struct, frozen=True):
     pledge: str = ""  # the token of the one that it has given, while that holds
     has_kept: bool = False  # the data of an earlier ledger
     confirmed: frozenset[Seat] = frozenset()  # the present seats, by the operator's word since it lost its data
+    replaces: tuple[str, ...] = ()  # as in its settings
 
     @property
     def has_seat(self) -> bool:

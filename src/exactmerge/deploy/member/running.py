@@ -23,7 +23,7 @@ from exactmerge.deploy.member.pledges import Asker, Pledge
 from exactmerge.deploy.member.rules import Decision, Quorum, Standing, Start
 from exactmerge.deploy.member.upkeep import Upkeep
 from exactmerge.deploy.member.voters import Voters, lacks_a_move, stored_charter
-from exactmerge.deploy.ports import accepts_connections, require_free
+from exactmerge.deploy.ports import require_free
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.server.ledger.etcd_gateway import CallFailed
 
@@ -153,7 +153,7 @@ class Member:
         state = (vouched or runs, self._claims, runs, self._stops >= STOPS_OF_DAMAGE, bool(self._hindrance))
         known = (self._calls.asker.supervisor, self._config.members, frozenset(self.retired))
         own = Standing(self._config.seat, self.charter, found, *state, *known, {}, tokens)
-        return replace(own, has_kept=has_kept, confirmed=self._confirmed)
+        return replace(own, has_kept=has_kept, confirmed=self._confirmed, replaces=self._config.replaces)
 
     def found(self, charter: Charter, found: Log) -> None:
         self._data.begin(charter, found)
@@ -416,10 +416,11 @@ class Member:
             advice = f"bring back what is down or cut off, or if most members are lost, {rules.RECOVER}"
             is_outnumbered = len(silent) > len(charter.seats) // 2
             self._wait = f"there is no quorum without {', '.join(silent)}; {advice}" if is_outnumbered else ""
-            if silent and is_joining and not is_outnumbered:
-                self._wait = f"it has yet to hear from a leader, and cannot reach {', '.join(silent)}"
+            if is_joining and not is_outnumbered:
+                cause = f", and cannot reach {', '.join(silent)}" if silent else "; if that lasts, check the firewalls"
+                self._wait = f"it has yet to hear from a leader{cause}"
             for name in silent if is_joining else ():  # A new etcd asks each peer for its version, with no timeout.
-                if await asyncio.to_thread(accepts_connections, charter.seats[name].peer_url):
+                if await self._calls.connects(charter.seats[name].peer_url):
                     self._say(_wait(f"it cannot catch up while {name} hangs; wake that host or switch it off"))
         return "its data is from before the ledger grew"
 

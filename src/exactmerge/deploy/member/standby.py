@@ -19,18 +19,21 @@ def amended(charter: Charter, config: MemberConfig) -> Charter:
     """The charter with what these settings add to it: the hosts that have been retired, and this one as a standby."""
     new = charter
     if len(config.members) == len(charter.seats) >= FEWEST_SEATS and config.reseated > charter.reseated:
-        if config.reseated > charter.ordered:
-            new = replace(new, retired=frozenset(config.retired_seats.values()), ordered=config.reseated)
-        standbys = {name: seat for name, seat in new.standbys.items() if seat not in new.retired}
-        if config.seat not in {*new.seats.values(), *new.retired}:
-            standbys.setdefault(config.name, config.seat)
+        if config.reseated >= charter.ordered:
+            # Two orders have one number if an earlier copy of `cluster/` gave the second. Both then hold.
+            earlier = charter.retired if config.reseated == charter.ordered else frozenset()
+            new = replace(new, retired=earlier.union(config.retired_seats.values()), ordered=config.reseated)
+        settled = {*new.seats.values(), *new.retired}
+        standbys = {name: seat for name, seat in new.standbys.items() if seat not in {*settled, config.seat}}
+        if config.seat not in settled:
+            standbys[config.seat.address if config.name in standbys else config.name] = config.seat
         new = replace(new, standbys=standbys)
     return charter if new == charter else _next_edition(new, config)
 
 
 def renamed(charter: Charter, config: MemberConfig) -> Charter:
     """A successor at the old address has its seat already, and only brings its name."""
-    if config.name in charter.hosts or config.seat not in charter.seats.values():
+    if config.name in charter.hosts.values() or config.seat not in charter.seats.values():
         return charter
     seats = {config.name if seat == config.seat else name: seat for name, seat in charter.seats.items()}
     return _next_edition(replace(charter, seats=seats), config)
@@ -54,11 +57,10 @@ def _due(charter: Charter, config: MemberConfig) -> list[str]:
     """Its predecessor. Any retired member will do if the settings name none that has a seat, as those of 0.10.1."""
     retired = {seat.peer_url: name for name, seat in charter.seats.items() if seat in charter.retired}
     named = [retired[url] for url in config.replaces if url in retired][:1]
-    if not named and config.reseated < charter.ordered:
-        return []
-    if config.name in charter.seats:  # No two seats have one name.
-        return [name for name in retired.values() if name == config.name]
-    return named or list(retired.values())
+    has_a_seat = any(seat.peer_url in config.replaces for seat in charter.seats.values())
+    if has_a_seat or config.reseated < charter.ordered:
+        return named
+    return [name for name in retired.values() if name == config.name or config.name not in charter.seats]
 
 
 def _hindrance(charter: Charter, name: str, answers: Mapping[str, Standing]) -> str:
@@ -79,10 +81,11 @@ def _hindrance(charter: Charter, name: str, answers: Mapping[str, Standing]) -> 
     return ""
 
 
-def moved(charter: Charter, old: str, new: str, index: int) -> Charter:
-    seats, standbys = dict(charter.seats), dict(charter.standbys)
-    del seats[old]
-    seats[new] = standbys.pop(new)
+def moved(charter: Charter, old: str, new: str, index: int, to: Seat) -> Charter:
+    """A member that waits for its own successor may still have the name `new`, and gives it up."""
+    seats = {seat.address if name == new else name: seat for name, seat in charter.seats.items() if name != old}
+    seats[new] = to
+    standbys = {name: seat for name, seat in charter.standbys.items() if seat != to}
     return replace(charter, seats=seats, standbys=standbys, moves=(*charter.moves, index), edition=charter.edition + 1)
 
 

@@ -102,8 +102,9 @@ class _Supervisor:
         own, latest = self._member.charter, self._latest
         known = own or self._member.invited
         later = latest.seats if latest and not own and latest.reseated > self._config.reseated else {}
+        hosts = known.hosts if known else {seat: name for name, seat in self._config.members.items()}
         return Health(
-            {seat.client_url: name for name, seat in (known.hosts if known else self._config.members).items()},
+            {seat.client_url: name for seat, name in ({self._config.seat: self._config.name} | hosts).items()},
             (known.zones if known else {}) | self._config.zones,
             self._member.trouble,
             is_recovered=bool(own and own.is_recovered),

@@ -68,14 +68,19 @@ async def members(gateway: Gateway, client_urls: Sequence[str], earlier: Sequenc
         voting = (health for status, health in answers.values() if health and _state(status, health) == "voting")
         return max(voting, key=lambda health: health.edition, default=None)
 
+    def hosts_of(health: Health) -> set[str]:
+        """Whoever reaches members at other addresses than their own would take each for two. A move outweighs that."""
+        is_direct = all(url in each.names for url, (_, each) in answers.items() if each)
+        return set(health.names) if is_direct or health.edition else set()
+
     answers = await ask([*dict.fromkeys([*client_urls, *earlier])])
     telling = filter(None, [latest()] if latest() else (health for _, health in answers.values()))
-    answers |= await ask([*{url for health in telling for url in health.names} - answers.keys()])
+    answers |= await ask([*{url for health in telling for url in hosts_of(health)} - answers.keys()])
     told = latest() or Health({}, {}, "")
     healths = [*(health for _, health in answers.values()), told]
     names = {url: name for health in healths if health for url, name in health.names.items()}
     zones = {name: zone for health in healths if health for name, zone in health.zones.items()}
-    found, gone = [], {*told.retired, *(set(earlier) - {*client_urls, *told.names} if told.names else ())}
+    found, gone = [], {*told.retired, *(set(earlier) - {*client_urls, *hosts_of(told)} if told.names else ())}
     for url, (status, health) in answers.items():
         name, state = names.get(url, urlsplit(url).netloc), _state(status, health)
         problem = health.trouble if health and health.trouble and state != "voting" else None
