@@ -311,6 +311,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Setting up the comparison of methods](training-comparison.md)
 - [The runs behind the figures on quality](quality-runs.md)
 - [Does it train well over hundreds of rounds?](long-run.md)
+- [What the fixes of 0.11.0 cost](cost-of-0.11.0.md)
 
 ## Testing
 
@@ -332,6 +333,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A quicker gate](quick-gate.md)
 - [Races in the gate](races.md)
 - [Repeating the tests that had failed now and then](repeated-tests.md)
+- [The checks of 0.11.0](checks-of-0.11.0.md)
 
 ## The manual
 

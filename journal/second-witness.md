@@ -30,7 +30,7 @@ The node asks two healthy others while it saves its own, and the quicker counts.
 
 ## Costs
 
-- A receipt waits for the later of two saves, and for one round trip between nodes.
+- A receipt waits for the later of two saves, and for one round trip between nodes. That was [about 50 ms](cost-of-0.11.0.md) in a small round.
 - A last node confirms no revocation or withdrawal, though it is in force there. Nor does it show a receipt that it has not had seconded.
 
 A model-run test found [three answers that the rule had missed](bugs/receipts-and-tokens-without-a-second-witness.md).

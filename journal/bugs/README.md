@@ -886,6 +886,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A confirmed upload was in no copy that `recover` could use](receipt-in-no-copy-of-the-ledger.md)
 - [A recovery could take a wrong volume of scores without a word](recovery-takes-a-volume-that-moved-up.md)
 - [Two nodes of three went on without an upload or a revocation that the third had confirmed](two-nodes-serve-ledger-without-a-receipt.md)
+- [A recovery counted a replaced host, and left two ledgers](recovery-counted-a-replaced-host.md)
 
 ## The ledger's members
 
@@ -961,6 +962,12 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A successor did not get a raised quota](successor-lacked-the-quota.md)
 - [A successor took another member's seat](successor-took-another-seat.md)
 - [Successors of all members waited for ever](successors-of-all-members-waited.md)
+- [Members at other addresses were listed twice](members-listed-twice.md)
+- [A successor that was renamed stayed a standby](renamed-successor-stayed-a-standby.md)
+- [`status` hid a successor that kept the name](status-hid-a-successor-with-the-same-name.md)
+- [A successor that could not call the old leader never voted](successor-could-not-call-the-leader.md)
+- [A successor went for a seat that its order did not name](successor-went-by-its-name.md)
+- [A successor that waited for a member kept it from rejoining](waiting-successor-kept-a-member-out.md)
 
 ## Disks and stored files
 

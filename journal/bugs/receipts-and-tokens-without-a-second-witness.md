@@ -10,7 +10,7 @@
 
 **Fix:** Every answer that shows a site its receipt for an unpublished round waits for the second witness, and so does the end of any token. A revocation and a withdrawal also wait for the node's note.
 
-**Tests:** `tests/simulation/test_unseconded.py`.
+**Tests:** `tests/simulation/test_witnesses.py`.
 
 **Cost:** A last node may not answer a site that has an upload in the open round. An admin who rotates its own token there loses it, and needs another from an owner. A revocation or a withdrawal takes one more sync.
 A receipt still does not wait for the note, since its site sends the upload again after a recovery.

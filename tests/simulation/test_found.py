@@ -29,9 +29,13 @@ def restore_without_an_upload(cluster):
     time.sleep(10)  # for version 0 to have three copies
     site.pull()
     site.train()
+    for node in nodes:  # A third copy that is on its way would outlast its senders.
+        node.node.store.has_room_for_copies = lambda: False
     site.push()
     upload = load.record.pushes[0].receipt.upload
     holders = [node for node in nodes if any(name.endswith(upload) for name in node.disk.folders[BLOBS])]
+    for node in nodes:
+        del node.node.store.has_room_for_copies
     for node in holders:
         node.kill()
     time.sleep(6)
