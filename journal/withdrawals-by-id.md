@@ -31,6 +31,7 @@ Private rounds went into the record too. An entry notes the id of the last payme
 | Mark the manifest after a withdrawal, so that no lost version is made again | Not built. The stamp makes it needless, except for clients before 0.11.0. It would also change the manifest's format, and with that every audit and fetch ahead. |
 | A counter in the stamp | Not built. Two histories can each count one withdrawal, and mean different ones. |
 | Let the workspace's pull vouch for an adapter without stamp or proof | Not built. An old adapter that is pushed after a new pull would then count in the very round of the withdrawal. |
+| Let a stamp without proof into the round of the withdrawal | Built first. [A resumed checkpoint has the new pull's stamp](bugs/resumed-checkpoint-outlives-withdrawal.md). |
 | Number a site's payments, and compare with `>=` | Built first. One walk in 1,500 failed, where an entry was a namesake's and had a higher number. |
 | Refuse the withdrawn upload's values for the rest of the round | Built first. A Learner with the same seed made them again, and a round that needed it would have waited for ever. Now a proof of the new pull lets them in. |
 
@@ -44,7 +45,7 @@ One rule of the older naive model was wrong, and the new odds reached it: a rest
 
 ## The cost
 
-- **Work without stamp or proof still sits out the round,** as a fresh adapter on MLX does. An old adapter and a new one give the cluster the same evidence, so no rule can take only the second. `tests/rounds/test_open_bugs.py` has it.
+- **Work without proof still sits out the round,** as on MLX. An old adapter and a new one give the cluster the same evidence, so no rule can take only the second. `tests/rounds/test_open_bugs.py` has it.
 - **A stamp with a withdrawal cannot be read before 0.11.0,** and a form with a stamp from an older client's pull is refused. Sites that never withdraw have the stamps that they had. A client of 0.10.1 is still judged by versions alone.
 - **Each run of `withdraw` voids the work since the last.** It used to be a repeat within one round.
 - **A record grows by 19 bytes a withdrawal,** up to 10,000. A payment now also writes the record.

@@ -6,6 +6,6 @@
 
 **Cause:** Only a new request is checked for exposures, and the fetch is not.
 
-**Fix:** Open.
+**Fix:** The fetch and the list of open requests both ask `exposure.may_show`. The request comes back if the admin accepts exposures again.
 
 **Test:** `test_an_earlier_request_shows_no_version_that_is_held_for_an_exposure` in `tests/client/test_withdrawn_and_later_work.py`.

@@ -13,6 +13,8 @@ from exactmerge import Admin, Refused, Site, Unavailable
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
+from tests.client.common.carry import step
+from tests.client.federation import CONFIG
 from tests.client.roles import auditor
 from tests.ops.tools import fresh_factors, layout_of, until
 from tests.recovery.scenes import EXACTMERGE, recover, running
@@ -37,14 +39,33 @@ def check_only_later_work_counts(scene, adapter, start):
         with pytest.raises(Refused) as refusal:
             site.push(adapter, 1, named, assume_start=True)
         assert refusal.value.code == "withdrawn"
-    files = f"-Fconfig=@{adapter}/adapter_config.json", f"-Fweights=@{adapter}/adapter_model.safetensors"
     for query in ("", "&version=0&rank=4&assume_start=true"):
-        url = f"{scene.urls[0]}/v1/models/{scene.model}/adapters?examples=2{query}"
-        answer = subprocess.check_output(["curl", "-s", "--oauth2-bearer", scene.tokens["site"], *files, url])
-        assert json.loads(answer)["code"] == "withdrawn"
-    receipt = site.push(scene.train(later), examples=1)
+        assert send_form(scene, adapter, query)["code"] == "withdrawn"
+    check_the_bar_by_version(scene, site, later)
+    receipt = site.push(step(site, 0), examples=1)
     rows = [row for row in scene.admin.round_report(scene.model).sites if row.site == "site"]
     assert [(row.upload, row.excluded) for row in rows] == [(receipt.upload, False)]
+
+
+def check_the_bar_by_version(scene, site, later):
+    """It alone stops work without proof, and keeps a client before 0.11.0 from training."""
+    url = f"{scene.urls[0]}/v1/models/{scene.model}/latest"
+    told = json.loads(subprocess.check_output(["curl", "-s", "--oauth2-bearer", scene.tokens["site"], url]))
+    assert (told["withdrawn"], told["drawn"]) == (0, False)
+    assert (site.latest().withdrawn, site.latest().drawn) == (0, True)
+    stamped, unstamped = scene.train(later), scene.train(later)
+    config = json.loads((unstamped / CONFIG).read_text())
+    (unstamped / CONFIG).write_text(json.dumps(config | {"revision": None}))
+    for adapter in (stamped, unstamped):
+        with pytest.raises(Refused, match="nothing shows"):
+            site.push(adapter, 1, assume_start=True)
+        assert "nothing shows" in send_form(scene, adapter, "&version=0&rank=4&assume_start=true")["message"]
+
+
+def send_form(scene, adapter, query):
+    files = f"-Fconfig=@{adapter}/adapter_config.json", f"-Fweights=@{adapter}/adapter_model.safetensors"
+    url = f"{scene.urls[0]}/v1/models/{scene.model}/adapters?examples=2{query}"
+    return json.loads(subprocess.check_output(["curl", "-s", "--oauth2-bearer", scene.tokens["site"], *files, url]))
 
 
 def delete(scene):
@@ -193,14 +214,15 @@ def test_and_a_node_that_a_recovery_has_missed(one_machine):
 def test_a_federation_of_three_goes_on_by_itself_with_the_sites_new_work(one_machine, is_held):
     """The audit repeats the merge, so no node may have kept the withdrawn upload in its sums."""
     scene = one_machine(nodes=3, min_sites=3, close_at=3, hold=is_held, keep_uploads=1)
-    for site in "abc" if is_held else "ab":
-        scene.push(site)
-    until(lambda: not is_held or scene.admin.model_status(scene.model).held, "the version to be held")
     site = scene.site("a")
+    site.push(step(site, 0, scene.train(site.pull(rank=4))), examples=1)
+    for name in "bc" if is_held else "b":
+        scene.push(name)
+    until(lambda: not is_held or scene.admin.model_status(scene.model).held, "the version to be held")
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(site.pull, rank=4, wait=True, timeout=60)
         Site(scene.urls, scene.tokens["a"], scene.folder / "office").withdraw()
-        receipt = site.push(scene.train(waiting.result()), examples=1)
+        receipt = site.push(step(site, 0, scene.train(waiting.result())), examples=1)
     if is_held:
         until(lambda: scene.admin.model_status(scene.model).held, "the version to be held again")
         scene.admin.approve(scene.model)
@@ -210,6 +232,18 @@ def test_a_federation_of_three_goes_on_by_itself_with_the_sites_new_work(one_mac
     assert (found := audit(auditor(scene.admin), scene.model, 1)).verdict == "passed", found.not_recomputed
     rows = scene.admin.round_report(scene.model, 1).sites
     assert [row.excluded for row in rows] == [False] * 3 and receipt.upload in [row.upload for row in rows]
+
+
+def test_one_whose_site_has_no_proof_says_so_and_goes_on_after_a_discard(one_machine):
+    scene = one_machine(min_sites=3)
+    for name in "abc":
+        scene.push(name)
+    (site := scene.site("a")).withdraw()
+    assert "'a', who withdrew records" in scene.admin.model_status(scene.model).waiting_for
+    with pytest.raises(Unavailable, match="version 1 was not published"):
+        site.pull(rank=4, wait=True, timeout=0.2)
+    scene.admin.discard_round(scene.model)
+    assert site.push(scene.train(site.pull(rank=4, wait=True, timeout=60)), examples=1).round == 2
 
 
 def test_a_held_version_that_was_fetched_takes_the_approvers_word(one_machine):

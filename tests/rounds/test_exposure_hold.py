@@ -124,3 +124,19 @@ def test_a_round_waits_just_if_it_differs_by_one_or_two_sites_from_an_earlier_on
             weights[number] = number
             published.append((weights[number - 1], sites))
         expire(toy)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "exposed"),
+    [("abcdxy", "abcDxy", "d"), ("abcDxy", "abcdxy", "d"), ("abcdXY", "abcXY", "d"), ("abcD", "abc", "")],
+)
+def test_a_site_that_sends_no_change_is_as_good_as_absent_from_a_repeated_round(first, second, exposed):
+    """A capital stands for such a site."""
+    toy = Toy(sites="abcdxy", min_sites=3)
+    for sites in (first, second):
+        for site in sites:
+            upload(toy, site.lower(), update_norm=float(site.islower()))
+        assert toy.commit(toy.closing())
+        if sites is first:
+            toy.finish(), roll_back(toy, 0)
+    assert "".join(exposure.held_for(toy.model())) == exposed

@@ -32,7 +32,7 @@ def pulled(toy, site="y"):
 
 
 def accepting_new(toy, site="y"):
-    return toy.accepting(site, f"{site}{toy.revision}", heeded=pulled(toy, site))
+    return toy.accepting(site, f"{site}{toy.revision}", heeded=pulled(toy, site), verified=True)
 
 
 def upload(toy, sites):
@@ -44,11 +44,12 @@ def counted(toy):
     return "".join(receipt.site for receipt in toy.model().counted)
 
 
+@pytest.mark.parametrize("stamped", [False, True])
 @pytest.mark.parametrize("names_a_pull", [False, True])
-def test_work_that_does_not_show_its_pull_sits_out_the_round_under_way_and_no_other(names_a_pull):
+def test_work_that_does_not_prove_its_pull_sits_out_the_round_under_way_and_no_other(names_a_pull, stamped):
     toy = Toy()
     assert toy.commit(withdrawing(toy))
-    claims = {"stamped": False, "heeded": pulled(toy)} if names_a_pull else {}
+    claims = {"stamped": stamped, "heeded": pulled(toy) if names_a_pull else None}
     with pytest.raises(Refused, match="withdrawn records") as refusal:
         toy.accepting("y", "unproven", **claims)
     assert refusal.value.code == "withdrawn" and "y" not in sampling.awaited(toy.model())

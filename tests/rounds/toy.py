@@ -105,6 +105,7 @@ class Toy:
         again=0,
         training="",
         heeded=None,
+        verified=False,
         **measures,
     ):
         model = self.model()
@@ -115,6 +116,7 @@ class Toy:
             examples,
             stamped,
             training=training,
+            verified=verified,
             heeded=heeded,
             format=Cover.NEWEST,
         )

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from exactmerge import Site, Unavailable
-from exactmerge.train.command import opt_outs
+from exactmerge.train.command import opt_outs, steps
 from exactmerge.train.data.source import Source
 from tests.ops.tools import until
 from tests.train.common.command import command
@@ -81,6 +81,22 @@ def test_a_running_train_replaces_its_upload_in_the_same_round(federation, comma
         assert command("--until", 2, *overlap)[0] == 0
         clinic.result()
     assert federation.seen_in(1) == set(range(1, COUNT))
+
+
+def test_a_second_opt_out_withdraws_the_replacement_that_was_on_its_way(federation, command):
+    def open_site():
+        return Site(federation.url, federation.token("site"), federation.folder / "site")
+
+    command("--rounds", 1)
+    open_site().withdraw()  # The basis stays, and stands for the replacement's, which has the same round.
+    federation.write(range(1, COUNT))
+    source = Source(federation.folder / "notes.txt")
+    assert not opt_outs._withdraw_if_waiting(open_site, source)
+    with heeding(federation):
+        for round in (learner := federation.learner("site", rank=2)).rounds(1):
+            steps.train(round.model, [steps.tokenize(["patient0 coughs"], learner.tokenizer, 8)], 1, 1e-3)
+            assert round.push(1)
+        until(lambda: is_withdrawn(federation), "the second withdrawal")
 
 
 @pytest.mark.parametrize("change", ["reordered", "grown", "unreadable", "published", "another file"])

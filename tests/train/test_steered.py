@@ -7,11 +7,13 @@ import pytest
 
 from exactmerge import Site
 from exactmerge.formats.documents import encode
+from exactmerge.formats.proof import Verdict
 from exactmerge.formats.review import PRIVATE_ROUNDS
+from exactmerge.formats.upload import Cover
 from exactmerge.rounds.recipe import Settings
-from exactmerge.train import Learner
+from exactmerge.train import Learner, Round
 from exactmerge.train.command import steps
-from exactmerge.train.private import privacy
+from exactmerge.train.private import payments, privacy
 from exactmerge.train.schedule import Schedule
 from tests.train.common.command import command, optimizer_steps
 from tests.train.common.spending import PRIVATE, after_first_steps
@@ -53,6 +55,19 @@ def test_a_private_site_pays_nothing_for_steps_from_before_a_withdrawal(federati
     code, lines, _ = command(*PRIVATE, "--rounds", 1)
     assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, False), (1, True)])
     assert federation.admin.round_report(federation.model, 1).sites[0].metrics[PRIVATE_ROUNDS] == 1
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_a_site_without_proof_tries_the_round_of_its_withdrawal_once_and_pays_nothing(
+    federation, command, monkeypatch, tmp_path, is_private
+):
+    federation.admin.set_policy(federation.model, allow_unverified=True)
+    (office := Site(federation.url, federation.token("site"), tmp_path / "office")).withdraw()
+    monkeypatch.setattr(Round, "_verdict", lambda _: Verdict("unverified", "of a reason"))
+    monkeypatch.setattr(Cover, "with_verdict", lambda cover, *_: cover)
+    code, lines, said = command(*(PRIVATE if is_private else []), "--steps", 2, "--until", 1)
+    assert (code, [(line["round"], line["accepted"]) for line in lines]) == (3, [(1, False)]), said
+    assert payments.standing(office).charge is None
 
 
 def test_a_paused_private_site_pays_nothing(federation, command, monkeypatch):

@@ -12,6 +12,7 @@ from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import restore
 from exactmerge.train.private import payments
+from tests.client.common.carry import step
 from tests.client.roles import auditor
 from tests.upgrade.earlier import train
 from tests.upgrade.releases import COUNTING, ROOT, built, needs_history, run_as
@@ -44,6 +45,7 @@ class Opened:
         for name in ("plain", "early", "late", "unheard"):
             self.site(name).latest()
         assert self.counted() == {"plain", "early"}
+        assert not self.site("late").latest().drawn  # No pull can name its withdrawal, so it must not pay for a round.
         with pytest.raises(Refused):
             self.site("erased")
         self.check_private()
@@ -55,7 +57,8 @@ class Opened:
 
     def push(self, name):
         start = (site := self.site(name, f"{name}-anew")).pull(rank=4)
-        return site.push(train(start, self.workspaces / "trained", (9, start.version, *name.encode())), 10)
+        trained = train(start, self.workspaces / "trained", (9, start.version, *name.encode()))
+        return site.push(step(site, 0, trained), 10)
 
 
 @pytest.mark.parametrize("ledger", ["sqlite", "etcd"])

@@ -221,6 +221,7 @@ class Latest(Struct, frozen=True):
     withdrawn: int | None = None  # the newest version at the calling site's last withdrawal of records
     heeded: str = ""  # names all its withdrawals. Work counts only if its pull had the same.
     took_back: bool = False  # it was its own withdrawal that set its upload aside. An open round takes another.
+    may_rejoin: bool = False  # it is not `drawn` only for its withdrawal, and work with proof of a later pull counts
     fold: str | None = None  # the digest of this version's exact manifest; None while its fold is under way
     fold_lacks: str = ""  # in words, what that fold cannot reach
 

@@ -26,7 +26,7 @@ class Withdrawing(Request, frozen=True, omit_defaults=True):
 
 class Withdrawal(Struct, frozen=True):
     model: str
-    version: int  # Work on this version or an earlier one counts only if its stamp or proof is of a later pull.
+    version: int  # Work on this version or an earlier one counts only if its proof is of a later pull.
     receipt: Receipt | None  # the site's latest accepted upload, of any round
     set_aside: bool  # whether that upload is left out
 
@@ -54,10 +54,13 @@ def check_heeded(pulled: str, heeded: str) -> None:
 
 
 def check_not_withdrawn(cover: Cover, heeded: str, withdrawn: int | None) -> None:
-    """`heeded` and `withdrawn` are the site's. Only a stamp or a proof ties work to the pull that its cover names."""
+    """`heeded` and `withdrawn` are the site's. Only a proof ties work to the pull that its cover names.
+
+    A stamp does not: a trainer that resumes a checkpoint takes the old weights, and keeps the new pull's config.
+    """
     if cover.heeded is not None:
         check_heeded(cover.heeded, heeded)
-    if not (cover.heeded and (cover.stamped or cover.verified)):
+    if not (cover.heeded and cover.verified):
         # A cover of an earlier format does not say how far its work was carried.
         check_later(cover.version - CARRIED_VERSIONS if cover.format < 4 else cover.oldest_start, withdrawn)
 
@@ -67,7 +70,7 @@ def check_later(since: int, withdrawn: int | None) -> None:
     if withdrawn is not None and since <= withdrawn:
         raise Refused(
             "this site has withdrawn records, and nothing shows that this work began after that. Pull again with "
-            "exactmerge 0.11.0 or later, and train the pulled adapter or train under `exactmerge run`. Or wait for "
-            f"version {withdrawn + 1}",
+            "exactmerge 0.11.0 or later, and train afresh under `exactmerge run`. Or wait for "
+            f"version {withdrawn + 1}, and resume no earlier checkpoint",
             WITHDRAWN,
         )

@@ -102,7 +102,7 @@ def set_aside(site: str, number: int) -> Refused:
 def earlier_receipt(model: Model, site: str, number: int, name: str) -> Receipt | None:
     """The receipt if this very upload is the site's latest, or None if the round can take it. Otherwise refuses."""
     receipt = model.receipt(site)
-    if receipt and receipt.round == number and (receipt.upload == name or not model.may_replace(site)):
+    if receipt and receipt.round == number and (receipt.upload == name or not model.took_back(site)):
         if model.is_set_aside(site):
             raise set_aside(site, number)
         if receipt.upload != name:

@@ -43,7 +43,10 @@ def takes_turns(model: Model) -> bool:
 
 
 def is_drawn(model: Model, site: str) -> bool:
-    return (model.drawn is None or name_hash(site) in model.drawn) and site not in model.roll.paused
+    """Not after a withdrawal without an id, which no pull can name, so that no work on this version could count."""
+    if model.sits_out(site) and (site in model.roll.paused or not model.sites[site].heeded):
+        return False
+    return model.drawn is None or name_hash(site) in model.drawn
 
 
 def awaited(model: Model) -> set[str]:

@@ -113,7 +113,7 @@ class Carrier:
             return False
         if left.work.is_withdrawn(latest):
             return False
-        return latest.receipt is None or latest.receipt.round <= left.work.stamp.version
+        return latest.receipt is None or latest.took_back or latest.receipt.round <= left.work.stamp.version
 
     def has_refused_work(self, stamp: Stamp) -> bool:
         """Whether it holds work on this very version that was trained with own code, as a refused push leaves it."""

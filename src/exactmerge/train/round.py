@@ -396,6 +396,12 @@ class Round:
         if lost or (latest.set_aside and latest.last_pushed == self.number):
             self._answer = self._answer._replace(counted=False)
 
+    def is_barred(self, latest: Latest) -> bool:
+        """In every process. Whether the site has withdrawn records, and nothing could show that this work is later."""
+        if latest.withdrawn is None or latest.withdrawn < self._stamp.version:
+            return False
+        return not latest.heeded or self._verdict().state != "verified"
+
     def leave_loop(self) -> None:
         """It may still be pushed, but no round follows."""
         self.bring = None
@@ -589,7 +595,8 @@ class Round:
             return answer
 
         self._answer = through.lead("push", deliver)
-        self.is_lost |= self._answer.code in ("paused", "withdrawn")
+        is_proven = upload.verdict.state == "verified"  # Otherwise a second try would be refused too.
+        self.is_lost |= self._answer.code == "paused" or (self._answer.code == "withdrawn" and is_proven)
         self.after_answer(self._answer.counted)
 
     def _follow(self) -> None:

@@ -74,7 +74,7 @@ def _spans(kind: str, path: str, pieces: Sequence[Piece]) -> list[Span]:
 def _heeded(transport: Transport, latest: Latest) -> Latest:
     transport.nodes.note_all_down(latest.down, asyncio.get_running_loop().time())
     transport.replaced_ledgers = transport.replaced_ledgers.union(latest.replaced_ledgers)
-    return latest
+    return replace(latest, drawn=True) if latest.may_rejoin else latest  # This client's pulls name the withdrawals.
 
 
 async def get_latest(transport: Transport, model: str, seen: int | None = None, ranked: bool = False) -> Latest:

@@ -55,7 +55,8 @@ def decide(
 
     Both are read only as far as is needed.
     """
-    round, receipt = work.stamp.version + 1, latest.receipt
+    # An upload that was taken back is from before the last withdrawal, and only later work can be carried.
+    round, receipt = work.stamp.version + 1, None if latest.took_back else latest.receipt
 
     def dropped(reason: str) -> Fate:
         return Fate("dropped", reason, onto.version)

@@ -93,11 +93,11 @@ class History(Document, frozen=True):
         """The newest version that the folder has pulled or its site has pushed from, and need not pull again.
 
         A round that had not drawn the site may yet give it a turn. So does a withdrawal, which makes a pull void. But
-        fresh adapters without a proof could not show that they came after it.
+        adapters without a proof could not show that they came after it.
         """
         pulled = -1 if self.last_pulled is None else self.last_pulled
         is_void = pulled == latest.version and self.pulls[-1].heeded != latest.heeded
-        is_void = is_void and not (self.pulls[-1].rank == 0 and latest.receipt and latest.receipt.unverified)
+        is_void = is_void and not (latest.receipt and latest.receipt.unverified)
         again = latest.open and (is_void or (for_turn and self.out_of_turn))
         return max(pulled - again, latest.last_pushed - 1)
 

@@ -68,7 +68,8 @@ def warn_of_new_code(layout: Layout, base: Path) -> None:
 def news_in(latest: Latest) -> set[str]:
     news = set()
     if latest.withdrawn == latest.version:
-        news.add("this site has withdrawn records in this round, so only work on a pull from after that counts")
+        later = "only work with proof of a later pull" if latest.heeded else "no work on this version"
+        news.add(f"this site has withdrawn records in this round, so {later} counts")
     if latest.set_aside and latest.receipt and not latest.took_back:
         news.add(f"an admin has set aside this site's upload for round {latest.receipt.round}, so it does not count")
     if latest.exposed:

@@ -134,7 +134,7 @@ def _short_by_withdrawals(model: Model) -> str | None:
     each = f" for each round up to {last}" if last > model.round.number else ""
     return (
         f"It cannot get {counted(least, 'upload')} (min_sites) without {obstacles.listed(absent)}, who withdrew "
-        "records and must pull and train again. That takes exactmerge 0.11.0 or later, and a stamp or a proof. "
+        "records and must pull and train again. That takes exactmerge 0.11.0 or later, and a proof. "
         f"Otherwise enrol more sites, or run `exactmerge round discard {model.name}`{each}"
     )
 

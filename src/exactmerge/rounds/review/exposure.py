@@ -57,6 +57,11 @@ def _private(receipts: Receipts) -> list[Receipt]:
     return [item for item in receipts.counted if _is_private(receipts.measures.get(item.site, Measures()))]
 
 
+def _moved(receipts: Receipts) -> list[Receipt]:
+    """The uploads that count and change something. Any other is as good as absent."""
+    return [item for item in receipts.counted if receipts.measures.get(item.site, Measures()).update_norm != 0]
+
+
 def _first_with_weights(model: Model, number: int) -> int:
     """Of this version. A rollback has its weights from an earlier one."""
     while True:
@@ -82,7 +87,7 @@ def noted(model: Model, version: Version) -> Version:
     start = _first_with_weights(model, model.version if version.restores is None else version.restores)
     if not receipts.counted:
         return replace(version, start=start if model.round.number else None)
-    return replace(version, start=start, members=fingerprint(receipts.counted), private=fingerprint(_private(receipts)))
+    return replace(version, start=start, members=fingerprint(_moved(receipts)), private=fingerprint(_private(receipts)))
 
 
 def renamed(version: Version, receipts: Receipts, site: str, alias: str) -> Version:
@@ -92,7 +97,7 @@ def renamed(version: Version, receipts: Receipts, site: str, alias: str) -> Vers
         has_site = old and any(receipt.site == site for receipt in uploads)
         return f"{int(old, 16) ^ _site_hash(site) ^ _site_hash(alias):016x}" if has_site else old
 
-    members, private = swapped(version.members, receipts.counted), swapped(version.private, _private(receipts))
+    members, private = swapped(version.members, _moved(receipts)), swapped(version.private, _private(receipts))
     return replace(version, members=members, private=private)
 
 
@@ -111,7 +116,7 @@ def withdrawn(model: Model) -> tuple[Shown, ...]:
 
 def _under_way_as_shown(model: Model, was_published: bool) -> Shown:
     number, hash_of = model.round.number, _by_number(model)
-    prints = fingerprint(model.counted, hash_of), fingerprint(_private(model.receipts), hash_of)
+    prints = fingerprint(_moved(model.receipts), hash_of), fingerprint(_private(model.receipts), hash_of)
     return Shown(number, _start(model, number), *prints, was_published)
 
 
@@ -147,8 +152,10 @@ def _by_difference(model: Model, number: int, receipts: Receipts) -> Iterator[tu
 def _odd_ones(
     model: Model, receipts: Receipts, twins: Sequence[Shown], hash_of: Callable[[str], int], title: str
 ) -> Iterator[tuple[str, str]]:
-    own, private = fingerprint(receipts.counted, hash_of), fingerprint(_private(receipts), hash_of)
-    sites, counted = {hash_of(site): site for site in model.sites}, {receipt.site for receipt in receipts.counted}
+    moved = _moved(receipts)
+    own, private = fingerprint(moved, hash_of), fingerprint(_private(receipts), hash_of)
+    sites, counted = {hash_of(site): site for site in model.sites}, {receipt.site for receipt in moved}
+    idle = {receipt.site for receipt in receipts.counted} - counted
 
     def was_private(site: str, twin: Shown) -> bool:
         """Where that cannot be told, it was not."""
@@ -156,8 +163,11 @@ def _odd_ones(
             return _is_private(entry.measures)
         return bool(twin.private) and site in _differing(twin.private, private, sites)
 
-    for twin in twins:
+    for twin in (each for each in twins if moved and each.members not in (own, fingerprint(()))):
         odd = _differing(own, twin.members, sites)  # Of two, each knows its own update, and so has the other's.
+        if idle and not odd:  # A fingerprint from before 0.11.0 has the idle sites too.
+            whole = fingerprint(receipts.counted, hash_of)
+            odd = [site for site in _differing(whole, twin.members, sites) if site not in idle]
         but_for = "this one" if len(odd) == 1 else "this one and one other"
         for site in odd:
             if site in counted or not was_private(site, twin):
@@ -230,7 +240,7 @@ def find(model: Model, number: int, receipts: Receipts) -> dict[str, str]:
     if not receipts.counted or len(model.sites) == 1:
         return {}
     measures = defaultdict(Measures, receipts.measures)
-    moved = [receipt for receipt in receipts.counted if measures[receipt.site].update_norm != 0]
+    moved = _moved(receipts)
     causes = defaultdict[str, dict[str, str]](dict)  # one of each kind
     for uploads in (moved, *_changers(moved, measures)):
         for site, kind, cause in _by_standing_out(uploads, measures):
@@ -254,6 +264,11 @@ def held_for(model: Model) -> dict[str, str]:
     if model.round.open or model.policy.accept_exposure or obstacles.min_sites(model) == 1:
         return {}
     return under_way(model)
+
+
+def may_show(model: Model) -> bool:
+    """Whether a site may fetch the held version. A request for its scores can be older than the reason against."""
+    return not (model.round.has_returned or held_for(model))
 
 
 def decision(model: Model) -> str:

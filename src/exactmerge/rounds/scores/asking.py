@@ -26,7 +26,7 @@ def _write(view: View, model: Model, asked: Asked) -> Transaction:
 
 def _open(model: Model) -> dict[str, Ask]:
     def is_stored(manifest: str, number: int) -> bool:
-        stored = model.versions.get(number) or (None if model.round.has_returned else model.held)
+        stored = model.versions.get(number) or (model.held if exposure.may_show(model) else None)
         return stored is not None and stored.manifest == manifest
 
     return {manifest: ask for manifest, ask in model.asked.requests.items() if is_stored(manifest, ask.version)}

@@ -8,6 +8,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
 from exactmerge.rounds import charges, participation, settings
 from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.review import exposure
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
 from exactmerge.rounds.state import books, key_of
 from exactmerge.rounds.state.facts import Enrolment, Generation, Version
@@ -50,7 +51,7 @@ def why_private(view: View, model: Model, site: str) -> str:
 
 def shown_to(model: Model, site: str, number: int) -> Version:
     """A version that is kept, or the held one if the admin has asked this site to score that very merge."""
-    if model.held and number == model.round.number and site in model.sites and not model.round.has_returned:
+    if model.held and number == model.round.number and site in model.sites and exposure.may_show(model):
         asked = model.asked.requests.get(model.held.manifest)
         if asked and model.sites[site].number in (asked.sites or ()):
             return model.held

@@ -441,13 +441,14 @@ class Job:
         latest = self._group.lead("privacy", self._check_privacy)
         is_paused = latest.paused and not latest.drawn  # This site is, and not only the model.
         round.is_lost = is_paused or latest.heeded != self._learner.start.heeded
-        if batches.taken < planned or round.is_lost or not _takes_upload(latest, round.number):
+        is_void = round.is_lost or round.is_barred(latest)
+        if batches.taken < planned or is_void or not _takes_upload(latest, round.number):
             late = (
                 "ended before its private steps did, so nothing is pushed or charged. If that keeps "
                 "happening, give fewer --steps, or a --length that most records fit"
             )
             lost = "is not charged, as the site " + ("is paused" if is_paused else "has withdrawn records")
-            log.warning("round %d %s", round.number, lost if round.is_lost else late)
+            log.warning("round %d %s", round.number, lost if is_void else late)
             if self._group.leads:
                 self._report(_result(round, told, False))
             return

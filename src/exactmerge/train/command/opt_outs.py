@@ -79,7 +79,8 @@ def _withdraw_if_waiting(open_site: Callable[[], Site], source: Source) -> bool:
         outdated = _outdated(outbox, site.name, source)
         has_left = any(model_id != latest.model_id for model_id, _ in outdated)  # Such a model tells the site nothing.
         unpublished = {round for model_id, round in outdated if model_id == latest.model_id and round > latest.version}
-        is_accepted = latest.receipt is not None and latest.receipt.round in unpublished
+        # An upload that was taken back may be an earlier one, whose replacement is on its way.
+        is_accepted = latest.receipt is not None and latest.receipt.round in unpublished and not latest.took_back
         if not (has_left or (is_accepted and not latest.set_aside)):
             return is_accepted or not unpublished
         log.warning("records were removed from %s, so the upload that holds them is withdrawn", source.path)

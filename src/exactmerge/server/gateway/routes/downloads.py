@@ -120,6 +120,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         stalled = True
     # As the round's close goes by it. This node's time of day may be wrong.
     age_s = mirror.age(model.name).believed_s(host.now(), services.view, services.store.holdings.incarnation)
+    is_drawn, sits_out = call.site is None or sampling.is_drawn(model, call.site), model.sits_out(call.site or "")
     answer = Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
@@ -147,7 +148,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         restored_to=model.round.forks[-1][0] if model.round.forks else None,
         restored_at=model.round.forks[-1][1] if model.round.forks else None,
         sampled=sampling.takes_turns(model),
-        drawn=call.site is None or sampling.is_drawn(model, call.site),
+        drawn=is_drawn and not sits_out,
+        may_rejoin=is_drawn and sits_out,
         ended=model.has_ended,
         best=ranked.best,
         uncompared=ranking.uncompared(ranked),
