@@ -1,6 +1,7 @@
 """What must not be lost or held up while a node has no room for something else."""
 
 import asyncio
+from collections import defaultdict
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -14,10 +15,12 @@ from exactmerge.server.store import writing
 from exactmerge.server.store.catalog import Address, PieceCache
 from tests.store.common.folder import BLOB, disk_in
 
+OVER_THE_SPARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="free room is kept for the first in line")
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing passes a piece that waits for a slow reader")
-async def test_a_small_models_piece_is_sent_while_a_large_one_waits_for_a_slow_reader():
-    sizes, go_on = {"medium": 500, "large": 600, "small": 1}, asyncio.Event()
+
+@pytest.mark.parametrize("small", [1, pytest.param(300, marks=OVER_THE_SPARE)])
+async def test_a_small_models_piece_is_sent_while_a_large_one_waits_for_a_slow_reader(small):
+    sizes, go_on = {"medium": 500, "large": 600, "small": small}, asyncio.Event()
 
     async def read(blob, _):
         return [bytes(sizes[blob.model_id])]
@@ -37,7 +40,37 @@ async def test_a_small_models_piece_is_sent_while_a_large_one_waits_for_a_slow_r
     assert is_sent
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume's own start makes way for its rest")
+@pytest.mark.parametrize("small", [1, 100, 250])
+async def test_a_small_model_pulls_piece_after_piece_and_keeps_no_large_one_waiting(small):
+    sizes, ends, sending = {"medium": 500, "large": 600, "small": small}, defaultdict(asyncio.Event), []
+
+    async def read(blob, _):
+        return [bytes(sizes[blob.model_id])]
+
+    async def send(model, part):
+        async with cache.hold(Address(BlobId(model, 0, "hash"), part, sizes[model])):
+            sending.append((model, part))
+            await ends[model, part].wait()
+
+    async def settled():
+        for _ in range(50):
+            await asyncio.sleep(0)
+        return sending[-1]
+
+    cache, sends = PieceCache(SimpleNamespace(reader=SimpleNamespace(read=read)), 1000, 10_000), []
+    for piece in [("small", 0), ("medium", 0), ("large", 0), *(("small", part) for part in range(1, 20))]:
+        sends.append(asyncio.create_task(send(*piece)))
+        assert await settled() == (("medium", 0) if piece[0] == "large" else piece)
+        if piece[0] == "small" and piece[1] < 19:
+            ends[piece].set()
+            await settled()
+    ends["medium", 0].set()
+    assert await settled() == ("large", 0)
+    for end in ends.values():
+        end.set()
+    await asyncio.gather(*sends)
+
+
 async def test_a_resume_that_cannot_fit_leaves_its_start(tmp_path, monkeypatch):
     monkeypatch.setattr(writing.disk_room, "need_of", lambda *_: writing.Need.NEW)
     monkeypatch.setattr(writing.disk_room, "reserve", lambda *_: Reserve())

@@ -23,6 +23,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import BORROWED, FOLDED, KINDS, Kind, Manifest, Origin, Receipts, Result
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
+from exactmerge.limits import MIB
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.rounds.state.view import Model
 from exactmerge.server.asyncio_tools import Budget, Claim, spawn
@@ -34,6 +35,7 @@ MANIFEST, RECEIPTS, ORIGIN = range(3)  # the parts of a version's own blob
 DECODED_TIMES = 4  # A document's bytes and what they say take about this many times its size.
 ADDRESS_BYTES = 256  # of memory, with its offset
 ROOM_WAIT_S = 10.0
+SPARE_IN, MOST_SPARE_BYTES = 4, 32 * MIB  # A cache's spare is one part in so many of its size, and comes on top.
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,11 +69,14 @@ class _Cached:
 
 
 class PieceCache:
-    """Pieces that are being sent count against the bound too, so slow readers cannot push memory past it."""
+    """Pieces that are being sent count against the bound too, so slow readers cannot push memory past it.
+
+    They may hold it for minutes, so a model that needs little passes the line by the spare.
+    """
 
     def __init__(self, store: Store, limit_bytes: int, largest_bytes: int) -> None:
         self.limit_bytes, self._store, self._largest_bytes = limit_bytes, store, largest_bytes
-        self._room = Budget(limit_bytes, "downloads")
+        self._room = Budget(limit_bytes, "downloads", spare=min(limit_bytes // SPARE_IN, MOST_SPARE_BYTES))
         self._pieces: OrderedDict[Address, _Cached] = OrderedDict()  # and those that wait for room
 
     def peek(self, address: Address) -> memoryview | None:

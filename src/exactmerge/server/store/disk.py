@@ -420,8 +420,13 @@ class Disk:
         free = self._volume_free_bytes - self.awaited_bytes - self._keep_free_bytes - reserve.volume_bytes
         return size - (free if self._limit is None else min(free, self._limit - self.used_bytes - reserve.own_bytes))
 
-    async def check_room(self, size: int, reserve: Reserve, is_extra: bool = False, name: str = "") -> None:
-        """Raises unless so many more bytes leave the reserve free. `name` is the hash of their blob."""
+    async def check_room(
+        self, size: int, reserve: Reserve, is_extra: bool = False, name: str = "", resumed: BlobId | None = None
+    ) -> None:
+        """Raises unless so many more bytes leave the reserve free. `name` is the hash of their blob.
+
+        If they are the rest of a `resumed` blob, its start stays: they would grow by as much as that frees.
+        """
         if self.room_beside(reserve) < size:
             await self.wait_for(lambda: None)  # Others may have freed some.
         if self.room_beside(reserve) >= size:
@@ -430,10 +435,11 @@ class Disk:
         if is_extra:
             self._tight_until = host.now() + FULL_FOR_S
             raise Unavailable(cause, "disk_full")
-        if self.lack(Request(size, reserve)) > sum(stored for _, stored in self.cut.values()):
+        starts = [start for start in self.cut.values() if start[0] != resumed]
+        if self.lack(Request(size, reserve)) > sum(stored for _, stored in starts):
             raise self._full(cause)
         # Cut starts only save a site some time, and the shortest save least.
-        for blob, _ in sorted(self.cut.values(), key=lambda start: (start[0].hash == name, start[1])):
+        for blob, _ in sorted(starts, key=lambda start: (start[0].hash == name, start[1])):
             if self.room_beside(reserve) >= size:
                 return
             await self.discard_cut(blob.__eq__)

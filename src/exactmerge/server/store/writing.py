@@ -80,12 +80,14 @@ class Writer:
         """Like `begin`, for an upload. It goes on in the file of its cut start, if this node has one."""
         need = disk_room.need_of(self._mirror.view, blob, "upload")
         stored = await self._disk.cut_bytes(blob)
-        reserve = await self._check_can_hold([blob], max(0, size - stored), need)
-        if stored and await self._disk.cut_bytes(blob) >= stored:  # It may have had to make way.
+        reserve = await self._check_can_hold([blob], max(0, size - stored), need, blob if stored else None)
+        if stored and await self._disk.cut_bytes(blob) >= stored:  # It may have had to make way for another.
             return await self._disk.take_up(blob, size, reserve)
         return await self.begin(blob, size, "upload")
 
-    async def _check_can_hold(self, blobs: Sequence[BlobId], size: int, need: Need) -> Reserve:
+    async def _check_can_hold(
+        self, blobs: Sequence[BlobId], size: int, need: Need, resumed: BlobId | None = None
+    ) -> Reserve:
         """The first blob's model must be the one that needs most room."""
         if not self._holdings.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
@@ -93,16 +95,18 @@ class Writer:
             raise Unavailable(f"the node refuses the ledger: {self._mirror.problem}", "not_ready")
         if any(blob.model_id in self._mirror.view.gone for blob in blobs):
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        return await self.check_room(blobs[0].model_id, size, need, blobs[0].hash)
+        return await self.check_room(blobs[0].model_id, size, need, blobs[0].hash, resumed)
 
-    async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> Reserve:
+    async def check_room(
+        self, model_id: str | None, size: int, need: Need, name: str, resumed: BlobId | None = None
+    ) -> Reserve:
         """Returns what the write must leave free."""
         await self.disk_cache.make_way(size)
         reserve = disk_room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
         if self.drop_staged and self._disk.staged_bytes and need is not Need.EXTRA:
             await self.drop_staged(FIRST if need is Need.URGENT else name, Request(size, reserve))
         try:
-            await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA, name=name)
+            await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA, name=name, resumed=resumed)
         except Unavailable:
             if disk_room.is_for_a_round(self._mirror.view, need, model_id):
                 self.refused[need] = Request(size, reserve)
