@@ -1,4 +1,4 @@
-# Tables that the reader by shape leaks, misreads or refuses
+# Tables that the reader by shape leaked, misread or refused
 
 **Found by:** a model-run test of `records`, after [its rewrite](../table-shapes.md).
 
@@ -16,6 +16,18 @@
 | `#NV` became a label. | Only English errors are known. | Yes |
 | `train` listed the patients that were an object's keys. | One null makes the values' types differ. | Yes |
 
-**Fix:** Open.
+**Fix:**
 
-**Test:** `tests/train/test_open_tables.py`.
+- A row that has headings and lacks its ids is a header however long its cells are. An abbreviation is no sentence, and a year or a month may be a heading.
+- A row is a patient's if it has its id, or if it only lacks that and shares a word with its column above.
+- A workbook's row is bad if it has a cell just beyond the last heading.
+- Headings keep their combining marks.
+- A member of a union requires nothing of an object that its types or enums rule out.
+- A broken row's first cell is certain only if it looks like an id or begins a sound row too. Quoted and escaped ids are read whole.
+- `<text:p/>` is an empty result, errors are known in the usual European languages, and no message lists over 12 keys of one object.
+
+**Cost:** A remark in the column beside a workbook's table makes its row bad, until that column has a heading.
+
+**Open:** `Walk-in,Rash,Skin`, where no row above has `Rash` or `Skin`, still gets its file refused. It has the shape of a second header whose headings are all new, and to pass that would leak.
+
+**Test:** `tests/train/test_unusual_tables.py`.

@@ -42,5 +42,10 @@ def decoded(data: bytes, path: Path, encoding: str | None, keeps_cut_letters: bo
 
 
 def plain_heading(cell: str) -> str:
-    """A heading without its case, spaces and punctuation."""
-    return re.sub(r"[\W_]", "", unicodedata.normalize("NFC", cell).casefold())
+    """A heading without its case, spaces and punctuation. Vowel signs and tone marks are part of a word."""
+    return re.sub(r"[\W_]", _if_a_mark, unicodedata.normalize("NFC", cell).casefold())
+
+
+def _if_a_mark(sign: re.Match[str]) -> str:
+    is_mere_form = sign[0] in "\u0307\ufe0e\ufe0f"  # the dot of a Turkish capital I, and an emoji's style
+    return sign[0] if unicodedata.category(sign[0]).startswith("M") and not is_mere_form else ""

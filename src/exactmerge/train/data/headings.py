@@ -7,10 +7,11 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from exactmerge.client.tables import DELIMITERS, plain_heading
 from exactmerge.errors import Refused, quote
-from exactmerge.train.data.shape import ID_LETTERS, SAMPLE_ROWS, Line, is_value, is_word, stands_out
+from exactmerge.train.data.shape import ID_LETTERS, SAMPLE_ROWS, Ids, Line, is_value, is_word, stands_out
 
 FIGURE = re.compile(r"\d{3}|\A\d+\Z")  # as in an id, a date or an age, and in few headings
-HEADING_WORDS, HEADING_LETTERS = 4, 20
+PERIOD = re.compile(r"(?:\w{1,3}[-/ ]|FY)?(19|20)\d\d(?:[-/]\w\w)?")  # a year, month or quarter, as may head a column
+HEADING_WORDS, HEADING_LETTERS, ABBREVIATED_WORDS = 4, 20, 2
 # In a table of words alone, nothing else tells a second header from a row. These can only get a file refused.
 USUAL_HEADING = re.compile(
     r"(patient|full|first|last|sur|free|clinical|record|referral|name|id|mrn|number|dob|date|ofbirth|address|phone"
@@ -55,17 +56,29 @@ def without_headers(
     """Leaves out the header's repeats, and refuses any other header, since its columns may be in another order."""
     keys, headings = [_key(cell) for cell in header.cells], set(header.cells) - {""}
     known, longest = set(keys) - {""}, 2 * max(map(len, headings)) + HEADING_LETTERS
+    ids = Ids([row for row in body[:ROWS_COMPARED] if not row.fault])
     worded = {
         at: tuple([_key(cell) if len(cell) < longest else "" for cell in row.cells])
         for at, row in enumerate(body)
-        if not row.fault and (row.is_worded or len(headings.intersection(row.cells)) > 1)
+        if not row.fault and _may_be_a_header(row, headings, ids)
     }
     distinct = set(worded.values())
     telling = {key for key in set[str]().union(*distinct) if key in known or is_a_usual_heading(key)}
     # A word that is in its column among other neighbours too is a value of that column, such as the type `message`.
     uses = Counter(pair for own in distinct if not telling.isdisjoint(own) for pair in enumerate(own))
+
+    @functools.cache
+    def first_uses() -> dict[tuple[int, str], int]:
+        rows = ((at, body[at]) for at in reversed(range(len(body))) if at not in worded)
+        return {pair: at for at, row in rows for pair in enumerate(row.cells) if len(pair[1]) < longest}
+
+    def has_a_usual_value(at: int) -> bool:
+        """Such as a department that a patient above has, in the same column."""
+        words = (pair for pair in enumerate(body[at].cells) if is_word(pair[1]) and _key(pair[1]) not in telling)
+        return any(first_uses().get(pair, at) < at for pair in words)
+
     for at, row in enumerate(body):
-        is_like_one = False
+        is_like_one = lacks_ids = False
         if not telling.isdisjoint(own := worded.get(at, ())):
             shared = {place: key for place, key in enumerate(own) if key in known}
             if all(shared.get(place) == keys[place] for place in named) and len(shared) >= min(2, len(known)):
@@ -76,14 +89,31 @@ def without_headers(
             is_all_telling = sum(key in telling for key in own) == len(row.filled)
             is_like_one = not known.isdisjoint(rare) or len(rare) >= (1 if is_all_telling else 2)
         if own and not all(each in worded for each in range(max(0, at - ROWS_COMPARED), at)):
-            is_like_one |= _breaks_the_ids(row, body[max(0, at - ROWS_COMPARED) : at])
-        if is_like_one and _is_short(row) and at + 1 < len(body) and not (is_chosen and at == 0):
+            lacks_ids = _breaks_the_ids(row, body[max(0, at - ROWS_COMPARED) : at])
+        if is_like_one:
+            is_like_one = lacks_ids or _is_short(row)
+        elif lacks_ids:
+            is_like_one = _is_short(row) and not has_a_usual_value(at)
+        if is_like_one and len(row.filled) > 1 and at + 1 < len(body) and not (is_chosen and at == 0):
             raise _second_header(row, header, name, unit, at)
         yield row
 
 
+def _may_be_a_header(row: Line, headings: set[str], ids: Ids) -> bool:
+    if row.is_worded:
+        return True
+    words = [row.cell(at) for at in ids.columns if is_word(row.cell(at))]
+    if len(headings.intersection(row.cells)) > 1:  # Such as the speakers `Patient` and `Doctor`, if the row has its id
+        own = (cell for at in ids.columns if ids.fits(cell := row.cell(at), at))
+        return bool(words) or not any(len(cell) >= ID_LETTERS and not PERIOD.fullmatch(cell) for cell in own)
+    if ids.columns and not words:
+        return False
+    return not headings.isdisjoint(words) or all(PERIOD.fullmatch(cell) for cell in row.cells if is_value(cell))
+
+
 def _is_short(row: Line) -> bool:
-    return len(row.filled) > 1 and all(len(it.split()) <= HEADING_WORDS and not it.endswith(".") for it in row.cells)
+    """Whether no cell is a sentence. `Pat No.` is none."""
+    return all(len(it.split()) <= (ABBREVIATED_WORDS if it.endswith(".") else HEADING_WORDS) for it in row.cells)
 
 
 def _breaks_the_ids(row: Line, above: Sequence[Line]) -> bool:
@@ -93,7 +123,8 @@ def _breaks_the_ids(row: Line, above: Sequence[Line]) -> bool:
     least = 3 if len(full) > 2 else ID_LETTERS
     ids = [at for at in full[-1].filled if all(len(it.cell(at)) >= least and is_value(it.cell(at)) for it in full)]
     is_full = len(row.filled) >= min(len(each.filled) for each in full)
-    return bool(ids) and is_full and all(is_word(row.cell(at)) for at in ids)
+    cells = [cell for at in ids if not PERIOD.fullmatch(cell := row.cell(at))]
+    return bool(cells) and is_full and all(map(is_word, cells))
 
 
 def _second_header(row: Line, header: Line, name: str, unit: str, at: int) -> Refused:

@@ -29,7 +29,7 @@ class _Argument(NamedTuple):
     within: dict[str, Any]
     path: tuple[str, ...]
     schema: Schema
-    is_required: bool
+    is_required: bool  # known only for a null
     is_unknown: bool  # to a schema that lists the keys
 
     @property
@@ -106,8 +106,9 @@ def _arguments_in(call: Call) -> Iterator[_Argument]:
         waiting += [(item, schema.item(at), path) for at, item in enumerate(items(value))]
         if isinstance(value, dict):
             schema = schema.fitting(value)
+            required = schema.required_of(value) if None in value.values() else []
             for key, item in value.items():
                 own = schema.field(key)
-                yield _Argument(value, (*path, key), own, schema.requires(key), schema.lists_its_keys and not own)
+                yield _Argument(value, (*path, key), own, key in required, schema.lists_its_keys and not own)
                 if isinstance(item, dict | list):
                     waiting.append((item, own, (*path, key)))

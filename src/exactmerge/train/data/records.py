@@ -81,7 +81,7 @@ MARKS = {
 MEASURES = ("weight", "loss")  # Of a whole record, any number but 0 may be a patient's or a statistic.
 PAIR_FIELDS = (*ASKING_FIELDS, *ANSWER_FIELDS)
 TURNS_FIELDS = (*CHAT_FIELDS, "history", *PAIR_FIELDS)
-FIELDS_OF_ONE_TYPE = 12  # An object with more may have a key for each patient.
+FIELDS_LISTED = 12  # An object with more may have a key for each patient.
 BY_CHANCE = 30  # A text of up to so many characters may occur in another by chance.
 # What may follow the answer at the end of a flattened record: a stop, and a template's markers.
 AFTER_ANSWER = r"(?:[\s.\u3002\"'}]|<[^<>]*>|\[/?[A-Z_]+\]|#+ ?End)*\Z"
@@ -468,8 +468,8 @@ def _mark(value: Any) -> Any:
 
 
 def _lacks(wanted: str, fields: dict[str, Any], where: str) -> Refused:
-    inner = {type(value) for value in fields.values()}
-    if inner == {dict} or (len(inner) == 1 and len(fields) > (1 if inner == {list} else FIELDS_OF_ONE_TYPE)):
+    inner = {type(value) for value in fields.values() if value is not None}
+    if inner == {dict} or len(fields) > (1 if inner == {list} else FIELDS_LISTED):
         return Refused(
             f"{where}: the record has no {wanted}. Its keys may be patients, so they are not shown; give one record on "
             "each line, or choose nested fields with `exactmerge records`"

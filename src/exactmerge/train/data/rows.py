@@ -21,8 +21,14 @@ from exactmerge.train.data.workbooks import sheet_of
 OTHER_FORMATS = {b"PAR1": "Parquet", b"%PDF": "PDF", b"{\\rt": "RTF"}
 MARKUP = re.compile(r"(?is)\s*(<[!?a-z][^>]*>.*<[/a-z]|MIME-Version:)")
 MARKUP_WITHIN_BYTES = 4096
-ERROR_VALUE = re.compile(r"#(N/A|NAME\?|(VALUE|REF|DIV/0|NUM|NULL|SPILL|CALC)!)|Err:5\d\d")
-JSON_PAIR = re.compile(r'"([^"\\]+)"\s*:\s*(?:"([^"\\]*)"|([\w.-]+)(?=\s*[,}]))')
+# A spreadsheet writes its errors in its user's language. To a clinician, `#NOF?` is a suspected fracture.
+ERROR_VALUE = re.compile(
+    r"""\#¡?[^\W\da-z]{3,}(/0)?! | Err:5\d\d
+    | \#(N/[ABD]|NV|I/T|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|\u041d/\u0414|N/D!)
+    | \#¿?(NAME|NOM|NOME|NOMBRE|NAAM|NAMN|NAVN|NIMI|NAZWA|NÁZEV|NÉV|AD|ИМЯ)\?""",
+    re.VERBOSE,
+)
+JSON_PAIR = re.compile(r'(?<!\\)("(?:[^"\\]|\\.)++")\s*:\s*("(?:[^"\\]|\\.)*+"|[\w.-]+(?=\s*[,}]))')
 FIRST_ROWS = 5  # These are surely under their own header, if two exports were joined.
 ZERO_BYTE_SHARE = 0.1
 
@@ -96,8 +102,16 @@ def _json_row(where: str, text: str) -> Row:
         cause = f"{error.msg.removesuffix(' at')} at {place}"
     except (ValueError, RecursionError):
         cause = "it is too deep or too long"
-    pairs = [(key, quoted or bare) for key, quoted, bare in JSON_PAIR.findall(text)]
+    pairs = [(_unquoted(key), _unquoted(value)) for key, value in JSON_PAIR.findall(text)]
     return Row(where, dict(reversed(pairs)), f"it is not valid JSON ({cause})", {value for _, value in pairs})
+
+
+def _unquoted(token: str) -> str:
+    """Empty for a string that cannot be read."""
+    try:
+        return json.loads(token, strict=False).strip() if token.startswith('"') else token
+    except ValueError:
+        return ""
 
 
 def _unbundled(row: Row, names: Collection[str]) -> list[Row]:
@@ -115,8 +129,14 @@ def _workbook(data: bytes, name: str, names: Collection[str], choices: Choices) 
     body = [line for line in lines if line.first > header.first]
     columns = columns_of(header, body, names, f"{reading},")
     kept = without_headers(body, header, columns.values(), name, "row", bool(choices.header_line))
-    ids = Ids(body[:FIRST_ROWS])
-    return Table([_named_cells(f"row {line.first}", line, columns, ids) for line in kept], reading)
+    rows, ids, margin = [], Ids(body[:FIRST_ROWS]), max(header.filled) + 1
+    for line in kept:
+        if line.cell(margin):  # as when a spreadsheet has opened a CSV file with a comma too many
+            fault = "it has a cell beyond the last heading, so its cells may have slipped; if not, add a heading there"
+            rows.append(Row(f"row {line.first}", {}, fault, line.cells))
+        else:
+            rows.append(_named_cells(f"row {line.first}", line, columns, ids))
+    return Table(rows, reading)
 
 
 def _csv(text: str, name: str, names: Collection[str], choices: Choices) -> Table:
@@ -137,16 +157,26 @@ def _csv(text: str, name: str, names: Collection[str], choices: Choices) -> Tabl
     if any(line.fault for line in body):  # Where a broken row ends is clearer once the rows' look is known.
         body = rows_among(delimited.split(lines, delimiter, usual.begins_one))
     rows, ids = [], Ids([line for line in body[:FIRST_ROWS] if len(line.cells) == width])
-    for line in usual.judged(body, set(columns.values())):
+    body = usual.judged(body, set(columns.values()))
+    firsts = {line.cells[0] for line in body if not line.fault}
+    for line in body:
         where = f"line {line.first}" if line.first == line.last else f"lines {line.first} to {line.last}"
         if line.fault:
-            pieces = [piece.strip(' "') for each in line.text.split("\n") for piece in each.split(delimiter)]
-            begins = usual.is_one(line.text.partition("\n")[0])
+            pieces, top = _pieces(line.text, delimiter), line.text.partition("\n")[0]
+            begins = usual.is_one(top) and (pieces[0] in firsts or usual.begins_one(top))
             certain = {name: pieces[0] for name, at in columns.items() if at == 0 and begins}
             rows.append(Row(where, certain, line.fault, {*pieces, *line.cells}))
         else:
             rows.append(_named_cells(where, line, columns, ids))
     return Table(rows, reading)
+
+
+def _pieces(text: str, delimiter: str) -> list[str]:
+    """All that may be a cell of a broken row, with its first cell first."""
+    quoted = [piece.replace('""', '"').strip() for piece in re.split(r'(?<!")"(?!")', text)]
+    bare = [piece.strip(' "') for line in text.split("\n") for piece in line.split(delimiter)]
+    begins_quoted = len(quoted) > 2 and not quoted[0] and f'"{delimiter}' in text
+    return [*quoted[1:2] * begins_quoted, *bare, *quoted]
 
 
 def _width(header: Line, body: Sequence[Line], name: str, delimiter: str) -> int:

@@ -49,8 +49,21 @@ class Schema:
 
         return Schema(self.root, list(filter(fits, self.parts)))
 
-    def requires(self, key: str) -> bool:
-        return any(key in items(part.get("required")) for part in self.parts)
+    def required_of(self, value: dict[str, Any]) -> list[Any]:
+        """The keys that it must have. A member of a union has no say if the object cannot be of that member."""
+        is_union = any("anyOf" in part or "oneOf" in part for part in self.parts)
+        parts = [part for part in self.parts if not (is_union and self._rules_out(part, value))]
+        return [key for part in parts for key in items(part.get("required"))]
+
+    def _rules_out(self, part: dict[str, Any], value: dict[str, Any]) -> bool:
+        def is_wrong(key: str) -> bool:
+            own = self._with(_of_field(part, key))
+            if value[key] is None:
+                return (own or self.field(key)).forbids_null
+            enums = [items(leaf.get("enum")) for leaf in own._leaves]
+            return bool(enums) and all(enum and value[key] not in enum for enum in enums)
+
+        return any(is_wrong(key) for key in value if key in items(part.get("required")))
 
     @property
     def lists_its_keys(self) -> bool:
@@ -62,9 +75,12 @@ class Schema:
         return any(part.get("default", ...) is None for part in self.parts)
 
     @property
+    def _leaves(self) -> list[dict[str, Any]]:
+        return [part for part in self.parts if "type" in part or part.keys().isdisjoint(("$ref", *CHOICES))]
+
+    @property
     def forbids_null(self) -> bool:
-        leaves = [part for part in self.parts if "type" in part or part.keys().isdisjoint(("$ref", *CHOICES))]
-        kinds = [kind for part in leaves for kind in _types(part)]
+        kinds = [kind for part in self._leaves for kind in _types(part)]
         return bool(kinds) and all(kind in TYPES_OF_VALUES for kind in kinds) and not any(map(allows_null, self.parts))
 
     def _with(self, schemas: Iterable[Any]) -> "Schema":

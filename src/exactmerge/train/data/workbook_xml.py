@@ -59,7 +59,8 @@ def _outside_drawings(xml: bytes) -> Iterator[bytes]:
 
 
 def _ods_formula(cell: re.Match[bytes]) -> bytes:
-    if b'value-type="error"' not in cell[1] and b"office:value-type" in cell[1]:
+    is_empty = cell.string.startswith(b"<text:p/>", cell.end())  # LibreOffice gives an empty result no type.
+    if b'value-type="error"' not in cell[1] and (is_empty or b"office:value-type" in cell[1]):
         return cell[0]
     kept = re.sub(rb'\soffice:[\w-]+="[^"]*"', b"", cell[1])
     return b'<table:table-cell office:value-type="string" office:string-value="%s"%s%s>' % (
@@ -103,7 +104,7 @@ def _narrowed_ods(xml: bytes) -> bytes:
         else:
             filled.add(columns[:MOST_COLUMNS])
         column = columns.stop
-    used = sorted(set[int]().union(*filled))
+    used = sorted({at + more for at in set[int]().union(*filled) for more in (0, 1)})  # A gap stays a gap.
 
     def shortened(part: re.Match[bytes]) -> bytes:
         if (gap := gaps.get(part.start())) is None:

@@ -1,4 +1,4 @@
-"""Open bugs of the reader of tables and of tool calls. See journal/bugs/tables-of-other-shapes.md."""
+"""Tables and tool calls of unusual shapes. See journal/bugs/tables-of-other-shapes.md."""
 
 import json
 import zipfile
@@ -11,11 +11,8 @@ from exactmerge.cli.main import run
 from exactmerge.train.data.records import record_of
 
 CHAT = ("--chat", "Patient", "--role", "Sender", "--content", "Message", "--skip-bad")
+INTEGER = {"type": "integer"}
 OTHER_CHATS = "Bo,user,A rash.\nBo,assistant,Use a cream.\nCy,user,A cough.\nCy,assistant,Rest.\n"
-
-
-def is_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.fixture
@@ -32,8 +29,12 @@ def written(tmp_path):
 @pytest.mark.parametrize(
     "second",
     [
-        pytest.param("Pat No.,Note,Patient,Seen", marks=is_open("a row with a final dot is never a header")),
-        pytest.param("MRN,Reason,Patient,2026", marks=is_open("a row with a number is hardly ever a header")),
+        "Pat No.,Note,Patient,Seen",
+        "MRN,Reason,Patient,2026",
+        "Nr.,Befund,Wer,Kam",
+        "Number,Note,Name of the patient as given,Seen",
+        "Case,Complaint,Who,2026-03",
+        "MRN,Complaint,Who,2026-03-04",
     ],
 )
 def test_a_second_header_with_other_columns_is_refused(written, second):
@@ -41,7 +42,6 @@ def test_a_second_header_with_other_columns_is_refused(written, second):
     assert "Bo Li" not in written("\n".join(rows), "--text", "Note")
 
 
-@is_open("the width of a workbook's rows is not checked")
 def test_a_workbooks_row_that_has_slipped_by_a_column_makes_no_record(written, tmp_path):
     book, rows = openpyxl.Workbook(), [[100231, "Bo", "Cough", "Chest"]] * 6
     for row in (["MRN", "Name", "Note", "Dept"], *rows, [100232, "Lee", "Annabel", "Rash", "Skin"], *rows):
@@ -50,22 +50,30 @@ def test_a_workbooks_row_that_has_slipped_by_a_column_makes_no_record(written, t
     assert "Annabel" not in written(None, "--text", "Note", "--label", "Dept")
 
 
-@is_open("combining marks are dropped from headings")
 def test_a_name_does_not_match_a_heading_with_another_vowel_sign(written):
     assert not written("रोगी,Note\nAnn,Cough\nBo,Rash\n", "--text", "Note", "--label", "रोग")
 
 
-@is_open("a key counts as required if any member of a union requires it")
-def test_a_null_for_the_integer_of_another_member_of_a_union_is_left_out():
-    members = [{"properties": {key: {"type": "integer"}}, "required": [key]} for key in ("mg", "ml")]
+def member(**properties):
+    return {"properties": properties, "required": list(properties)}
+
+
+@pytest.mark.parametrize(
+    "dose",
+    [
+        {"anyOf": [member(mg=INTEGER), member(ml=INTEGER)]},
+        {"properties": {"mg": INTEGER, "ml": INTEGER}, "oneOf": [{"required": ["mg"]}, {"required": ["ml"]}]},
+        {"anyOf": [member(mg={"enum": [5]}), member(mg={"enum": [0]}, ml={"type": ["integer", "null"]})]},
+    ],
+)
+def test_a_null_for_a_key_of_another_member_of_a_union_is_left_out(dose):
     call = {"function": {"name": "order", "arguments": {"dose": {"mg": 5, "ml": None}}}}
     turns = [{"role": "user", "content": "Go."}, {"role": "assistant", "content": "", "tool_calls": [call]}]
-    tools = [{"function": {"name": "order", "parameters": {"properties": {"dose": {"anyOf": members}}}}}]
+    tools = [{"function": {"name": "order", "parameters": {"properties": {"dose": dose}}}}]
     record = record_of({"messages": turns, "tools": tools}, None, ["null"], "here")
     assert record.messages[1]["tool_calls"][0]["function"]["arguments"] == {"dose": {"mg": 5}}
 
 
-@is_open("the first piece of a broken line passes for its id")
 @pytest.mark.parametrize(
     "turns",
     [
@@ -77,7 +85,6 @@ def test_a_conversation_with_a_broken_turn_is_left_out(written, turns):
     assert "Warfarin" not in written(f"Patient,Sender,Message\n{turns}{OTHER_CHATS}", *CHAT)
 
 
-@is_open("a string with an escape is not found in a broken line")
 def test_a_cut_line_takes_the_conversation_whose_escaped_id_it_has(written):
     turns = [("Müller", "user", "Warfarin?"), ("Müller", "assistant", "Which?"), ("Bo", "user", "A rash.")]
     turns += [("Müller", "user", "The blue pills"), ("Bo", "assistant", "Use a cream.")]
@@ -86,14 +93,18 @@ def test_a_cut_line_takes_the_conversation_whose_escaped_id_it_has(written):
     assert "Warfarin" not in written("\n".join(lines), *CHAT)
 
 
-@is_open("a patient's row is taken for a second header")
 @pytest.mark.parametrize("row", ["Walk-in,Bo,Wu,Nurse,Desk,Rash", "100232,Bo,Wu,Patient,Doctor,Rash"])
 def test_a_sound_row_does_not_get_its_file_refused(written, row):
     usual = ["100231,Ann,Wu,Nurse,Desk,Cough"] * 4
     assert "Rash" in written("\n".join(["MRN,Patient,Doctor,From,To,Note", *usual, row, *usual]), "--text", "Note")
 
 
-@is_open("a formula's empty result has no type, as LibreOffice saves it")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the shape of a header with new headings")
+def test_a_short_row_of_new_words_without_an_id_does_not_get_its_file_refused(written):
+    usual = ["100231,Cough,Chest"] * 4
+    assert "Rash" in written("\n".join(["MRN,Note,Dept", *usual, "Walk-in,Rash,Skin", *usual]), "--text", "Note")
+
+
 def test_an_empty_result_in_an_ods_file_is_no_error(written, tmp_path):
     cell = '<table:table-cell office:value-type="string"><text:p>{}</text:p></table:table-cell>'.format
     empty = '<table:table-cell table:formula="of:=&quot;&quot;"><text:p/></table:table-cell>'
@@ -106,12 +117,13 @@ def test_an_empty_result_in_an_ods_file_is_no_error(written, tmp_path):
     assert "Rash" in written(None, "--text", "{Flag} {Note}")
 
 
-@is_open("only the English names of errors are known")
-def test_an_error_of_a_german_spreadsheet_is_no_label(written):
-    assert "#NV" not in written("Befund;Fach\nHusten;Innere\nAusschlag;#NV\n", "--text", "Befund", "--label", "Fach")
+@pytest.mark.parametrize("error", ["#NV", "#BEZUG!", "#¡DIV/0!", "#¿NOMBRE?", "#N/D", "#ЗНАЧ!"])
+def test_an_error_in_another_language_is_no_label_and_a_fracture_is_one(written, error):
+    text = f"Befund;Fach\nHusten;Innere\nAusschlag;{error}\nSturz;#NOF?\n"
+    records = written(text, "--text", "Befund", "--label", "Fach", "--skip-bad").splitlines()
+    assert [json.loads(record)["label"] for record in records] == ["Innere", "#NOF?"]
 
 
-@is_open("keys are hidden only if all values have one type")
 def test_a_null_among_notes_by_patient_does_not_get_the_patients_listed():
     with pytest.raises(Refused) as refusal:
         record_of({f"Ann {at}": "Cough" for at in range(40)} | {"Bo": None}, None, (), "here")
