@@ -26,8 +26,9 @@
 - A broken row's first cell is certain only if it looks like an id or begins a sound row too. Quoted and escaped ids are read whole.
 - `<text:p/>` is an empty result, errors are known in the usual European languages, and no message lists over 12 keys of one object.
 
-**Cost:** A remark in the column beside a workbook's table makes its row bad, until that column has a heading.
+**Cost:** A remark in the column beside a workbook's table makes its row bad, until that column has a heading. Reading a CSV file of 100,000 rows took 2.5 CPU seconds, up from 2.1, in one run on a busy machine.
 
 **Open:** `Walk-in,Rash,Skin`, where no row above has `Rash` or `Skin`, still gets its file refused. It has the shape of a second header whose headings are all new, and to pass that would leak.
+A second header now passes if its headings are all new and one of them is a value of the same column above. A slipped row in a workbook passes if its last cell is empty.
 
 **Test:** `tests/train/test_unusual_tables.py`.
