@@ -53,8 +53,10 @@ which is about one and a half units in the last place, and so a hard case. The t
 A low rank filters most of the noise out. The site cannot tell noise from change, so its figure errs on the high side. The CPU times were alike at ranks 16 and 64.
 On a tiny Llama loaded with PEFT, the two adapters differed by 1.0% of the change in bfloat16, and by 3e-7 in float32.
 
-So a site is refused where the noise could be over 1% of the change. Its weights are within a unit in the last place, in norm, and a rank of r keeps at most about sqrt(r/rows) + sqrt(r/columns) of that. The heads' norms stand for the change.
-On a tiny Llama after two rounds:
+So a site is refused where the noise could be over 1% of the change. Its weights are within a unit in the last place, in norm, and all of that counts. The heads' norms stand for the change.
+Where the rank cuts between nearly equal singular values, a little noise can still choose other directions than the admin's, which are about as good.
+
+The first bound let a rank of r keep only sqrt(r/rows) + sqrt(r/columns) of the noise, which [a few large rows disproved](bugs/large-rows-pass-the-bound-on-rounding.md). It gave this on a tiny Llama after two rounds:
 
 | The site's dtype | Rank | The bound | The distance from the admin's adapter |
 |---|---|---|---|

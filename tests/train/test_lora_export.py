@@ -99,24 +99,49 @@ def test_a_site_exports_nearly_the_same_adapter_from_what_it_may_pull(
 
 @pytest.mark.parametrize("rank", [4, 16])
 @pytest.mark.parametrize(
-    ("stored", "dtype"), [("bfloat16", "float32"), ("float16", "float16"), ("float32", "bfloat16")]
+    ("stored", "dtype", "is_refused"),
+    [
+        ("bfloat16", "bfloat16", True),
+        ("float32", "bfloat16", True),
+        ("float16", "float16", False),
+        ("bfloat16", "float32", False),
+    ],
 )
 def test_a_site_is_refused_an_adapter_that_the_rounding_could_spoil(
-    cluster, tmp_path, tiny_model, monkeypatch, stored, dtype, rank
+    cluster, tmp_path, tiny_model, monkeypatch, stored, dtype, is_refused, rank
 ):
     federation = federate(cluster, tmp_path, base := tiny_model(dtype=stored), site_dtype=dtype)
-    site = Site(federation.url, federation.token("a"), tmp_path / "a")
-    try:
-        site.export_lora(tmp_path / "own", rank)
-        most = lora_rounding.MOST_SHARE
-    except Refused as refusal:
-        assert dtype != "float32" and not list(tmp_path.glob("*own*"))
-        most = float(re.search(r"off by ([\d.]+)%", str(refusal))[1]) / 100
-        monkeypatch.setattr(lora_rounding, "MOST_SHARE", math.inf)
-        site.export_lora(tmp_path / "own", rank)
-    admins = change_by(base, federation.admin.export(site.model, tmp_path / "lora", lora=rank).folder)
-    assert apart(change_by(base, tmp_path / "own"), admins) <= most
+    site, most = Site(federation.url, federation.token("a"), tmp_path / "a"), 0.01
     assert site.export_lora(tmp_path / "first", rank, version=0).left_out == 0
+    if is_refused:
+        most = refused_share(site, tmp_path / "own", rank)
+        monkeypatch.setattr(lora_rounding, "MOST_SHARE", math.inf)
+    assert from_the_admins(federation, site, base, rank) <= most
+
+
+def refused_share(site, out, rank):
+    with pytest.raises(Refused, match="rounded") as refusal:
+        site.export_lora(out, rank)
+    assert not list(out.parent.glob(f"*{out.name}*"))
+    return float(re.search(r"off by ([\d.]+)%", str(refusal.value))[1]) / 100
+
+
+def from_the_admins(federation, site, base, rank):
+    admins = federation.admin.export(site.model, federation.folder / "lora", lora=rank).folder
+    return apart(change_by(base, site.export_lora(federation.folder / "own", rank).folder), change_by(base, admins))
+
+
+@pytest.mark.parametrize("large", ["row", "column"])
+def test_the_bound_holds_where_a_few_lines_have_much_of_the_rounding(cluster, tmp_path, monkeypatch, large):
+    model, base = tiny("LlamaForCausalLM", hidden_size=2048, head_dim=512, num_hidden_layers=1), tmp_path / "base"
+    weight = model.model.layers[0].self_attn.q_proj.weight.data
+    (weight if large == "row" else weight.T)[100::256] *= 8
+    model.bfloat16().save_pretrained(base)
+    federation = federate(cluster, tmp_path, base, rounds=1, targets=["q_proj"])
+    site = Site(federation.url, federation.token("a"), tmp_path / "a")
+    most = refused_share(site, tmp_path / "own", 16)
+    monkeypatch.setattr(lora_rounding, "MOST_SHARE", math.inf)
+    assert from_the_admins(federation, site, base, 16) <= most
 
 
 @pytest.mark.parametrize(

@@ -129,7 +129,7 @@ def export(
         wanted = client.run(get_version(client.transport, model, number, known))
         origin = client.run(get_origin(client.transport, wanted.manifest))
         if rank and is_site:
-            check_rounding(origin, wanted.manifest, rank)
+            check_rounding(origin, wanted.manifest)
         first = client.run(get_version(client.transport, model, 0))
         merged = client.run(last_merged(client.transport, wanted))
         told = "" if is_site else history(merged)
