@@ -11,7 +11,7 @@ A push does not ask, since hooks that are cleared after the last step have done 
 
 To put the tail into the layer's class would have left the other six kinds of hook. To put a hook back at the step would be too late for that step's gradient.
 
-**Not seen:** a script that takes the hooks off for a pass, and puts them back before its step.
+Hooks that are [off for one pass only](hooks-off-for-a-pass.md) were mended later.
 
 **Test:** `tests/train/test_hooks.py` removes each kind of hook in turn, and checks that the model has no hook of ours that is not listed.
 

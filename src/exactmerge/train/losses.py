@@ -4,6 +4,8 @@ A loss counts only once a gradient reaches it, since a trainer such as DPO's tak
 If none is reached, as under all of TRL's trainers, the figure of a Trainer that has the round's callback stands in.
 """
 
+import itertools
+import weakref
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -14,6 +16,9 @@ from exactmerge.train.model import hooks
 from exactmerge.verify.trainer.comparing import read_all
 
 Batches = list[tuple[Any, Any]]  # Each one's sum and count stay on its device, so no step waits.
+
+_taps: "weakref.WeakValueDictionary[int, _Tap]" = weakref.WeakValueDictionary()  # by number, which a graph can hold
+_numbers = itertools.count(1)
 
 
 def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:
@@ -44,8 +49,6 @@ class LossMeter:
         return self._tap.batches is self._batches
 
     def sums(self) -> tuple[float, float]:
-        if self._is_on:
-            self._tap.collect()
         values = list(map(float, read_all(torch.as_tensor(value) for batch in self._batches for value in batch)))
         if not any(values[1::2]):
             values = [value for each in self.told for value in each]
@@ -54,7 +57,6 @@ class LossMeter:
     def remove(self) -> None:
         if self._is_on:
             self._saw_opacus |= self._tap.saw_opacus
-            self._tap.collect()
             self._tap.batches = None
 
 
@@ -65,19 +67,15 @@ class _Tap:
         self._is_causal = is_causal
         self.batches: Batches | None = None  # of the round under way
         self.saw_opacus = False
+        self._number = next(_numbers)
+        _taps[self._number] = self
+
+    def __getstate__(self) -> dict[str, Any]:
+        """What a copy of the model trains on is no part of the round."""
+        return vars(self) | {"_number": 0}
 
     def begin(self, batches: Batches, trained: Sequence[torch.Tensor]) -> None:
         self.batches, self._trained, self.saw_opacus = batches, trained, False
-        # A compiled pass can keep nothing in a list. Autograd adds its sum and count to this one's gradient.
-        self._tally = torch.zeros(2, device=trained[0].device, requires_grad=True)
-        self._tally.grad = self._tallied = torch.zeros_like(self._tally)
-        self._is_compiled = False
-
-    def collect(self) -> None:
-        if self._is_compiled and self.batches is not None:
-            total, count = self._tallied.clone()
-            self.batches.append((total, count))
-            self._tallied.zero_()
 
     def __call__(self, model: Any, _: Any, inputs: dict[str, Any], output: Any) -> None:
         self.saw_opacus = self.saw_opacus or _under_opacus(self._trained)
@@ -91,21 +89,34 @@ class _Tap:
         divisor = inputs.get("num_items_in_batch") if self._is_causal else None
         total = loss.detach().float() * (count if divisor is None else divisor)
         if torch.compiler.is_compiling():
-            self._is_compiled, total = True, total.reshape(())
+            total = total.reshape(())
             figures = torch.stack([total, torch.zeros_like(total) + count])
-            output.loss = _Tallied.apply(loss, self._tally.to(loss.device), figures)  # type: ignore[no-untyped-call]
+            output.loss = _Tallied.apply(loss, figures, self._number)  # type: ignore[no-untyped-call]
         elif (batches := self.batches) is not None:
             loss.register_hook(lambda _: batches.append((total, count)))  # type: ignore[no-untyped-call]
 
 
 class _Tallied(torch.autograd.Function):
-    """The loss as it is. If a gradient reaches it, the tally gets the figures for its own."""
+    """The loss as it is. If a gradient reaches it, the tap of this number gets the figures."""
 
     @staticmethod
-    def forward(context: Any, loss: torch.Tensor, _: torch.Tensor, figures: torch.Tensor) -> torch.Tensor:
+    def forward(context: Any, loss: torch.Tensor, figures: torch.Tensor, number: int) -> torch.Tensor:
         context.save_for_backward(figures)
+        context.number = number
         return loss.clone()
 
     @staticmethod
-    def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, None]:
-        return gradient, torch.where(gradient.reshape(()) != 0, context.saved_tensors[0], 0), None
+    def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, None, None]:
+        return _tally(gradient, context.saved_tensors[0], context.number), None, None
+
+
+@torch.library.custom_op("exactmerge::tally", mutates_args=(), tags=(torch.Tag.cudagraph_unsafe,))
+def _tally(gradient: torch.Tensor, figures: torch.Tensor, number: int) -> torch.Tensor:
+    """The compiler does not look into this, so it may keep a list. A graph gives an unused loss a gradient of 0."""
+    if (tap := _taps.get(number)) and tap.batches is not None:
+        total, count = torch.where(gradient.reshape(()) != 0, figures, 0)
+        tap.batches.append((total, count))
+    return gradient.clone()
+
+
+_tally.register_fake(lambda gradient, *_: torch.empty_like(gradient))

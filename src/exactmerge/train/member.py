@@ -48,6 +48,7 @@ from exactmerge.train.model.wrappers import taken_off
 from exactmerge.train.patience import patiently
 from exactmerge.train.scorer import Evaluate, Measured, Scorer
 from exactmerge.verify.switch import switch_on
+from exactmerge.verify.trainer import passes
 from exactmerge.verify.trainer.verifier import Verifier
 
 MODEL_FILES = ".learner"
@@ -251,7 +252,8 @@ class Member(Generic[R]):
         """The score and the held-out loss of the version that has just been loaded, under the admin's settings."""
         if not self.scores_versions:
             return None, None
-        with self.clock.counting(idle=False), self.live.keeping_dtypes(), evaluating(self.live.model):
+        with_hooks = passes.checking(functools.partial(hooks.require, self.live.model))
+        with self.clock.counting(idle=False), self.live.keeping_dtypes(), evaluating(self.live.model), with_hooks:
             held_out = self.held_out
             if isinstance(held_out, HeldOutFile) and not held_out.follow(self.live.model, settings):
                 held_out = None

@@ -29,7 +29,7 @@ class Start:
     stored: Callable[[str], Array | None]
     base: Path | None = None  # that has the config; None if the caller watches that
     check_files: Callable[[], None] = lambda: None
-    objection: Callable[[], str] = lambda: ""  # The caller's own, which is asked for before each step.
+    objection: Callable[[], str] = lambda: ""  # The caller's own, which is asked for at each pass and step.
 
 
 def start_of(pull: Pull) -> Start:

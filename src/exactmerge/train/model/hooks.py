@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 
 import torch
 
+from exactmerge.errors import Refused
+
 LISTED = "_exactmerge_hooks"  # on a module
 
 
@@ -39,6 +41,12 @@ def objection(model: torch.nn.Module | None) -> str:
         f"a hook that exactmerge put on {name or 'the model'} has been removed, and such hooks carry a part of the "
         "version. Remove your own hooks by their handles, and do not clear a module's"
     )
+
+
+def require(model: torch.nn.Module) -> None:
+    """For a pass that scores the version."""
+    if reason := objection(model):
+        raise Refused(f"this would not be the version's score: {reason}")
 
 
 def put_back(model: torch.nn.Module) -> None:

@@ -9,7 +9,7 @@ import contextlib
 import functools
 import threading
 import weakref
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -26,6 +26,7 @@ NO_BACKWARD_PASS = -1  # as torch numbers them
 _parts: weakref.WeakKeyDictionary[Module, frozenset[int]] = weakref.WeakKeyDictionary()  # by model, its modules' ids
 _backward_passes: weakref.WeakKeyDictionary[Module, int] = weakref.WeakKeyDictionary()  # of each one's last look
 _watched: weakref.WeakKeyDictionary[Any, tuple[weakref.ref[Any], RemovableHandle]] = weakref.WeakKeyDictionary()
+_checks: list[Callable[[], None]] = []
 
 
 class _Thread(threading.local):
@@ -37,6 +38,21 @@ _thread = _Thread()
 
 def follow(model: Module) -> None:
     _parts[model] = frozenset(map(id, model.modules()))
+
+
+@contextlib.contextmanager
+def checking(check: Callable[[], None]) -> Iterator[None]:
+    """Meanwhile each pass calls this, with gradients or without. What it raises stops the pass."""
+    _checks.append(check)
+    try:
+        yield
+    finally:
+        _checks.remove(check)
+
+
+def _check() -> None:
+    for check in list(_checks):
+        check()
 
 
 def begin_at(kind: type, method: str, look: Look, part_of: Callable[[Any], Module] | None = None) -> None:
@@ -57,7 +73,7 @@ def begin_at(kind: type, method: str, look: Look, part_of: Callable[[Any], Modul
             result = inner(*arguments, **options)
             comptime(after_trace)
             return result
-        if id(self) not in (before := _thread.under_way) and torch.is_grad_enabled():
+        if id(self) not in (before := _thread.under_way) and (torch.is_grad_enabled() or _checks):
             try:
                 begin(self, part_of)
                 return inner(*arguments, **options)
@@ -74,7 +90,8 @@ def _begin(look: Look, called: Any, part_of: Callable[[Any], Module] | None) -> 
     for model, parts in list(_parts.items()):
         if part in parts and part not in _thread.under_way:
             _thread.under_way = _thread.under_way | parts if _thread.under_way else parts
-            if not _is_recomputed_further(model):
+            _check()
+            if torch.is_grad_enabled() and not _is_recomputed_further(model):
                 look(model, ())
 
 
@@ -130,6 +147,8 @@ class _Compiler:
         compiled, look, names = self._compile(*arguments), self._look, self.names
 
         def run(*inputs: Any) -> Any:
+            if not _thread.under_way:
+                _check()
             outputs = compiled(*inputs)
             if (names or not _thread.under_way) and any(getattr(each, "requires_grad", False) for each in outputs):
                 for model in list(_parts):

@@ -72,6 +72,7 @@ class Verifier:
         self._config: object = None  # when the model was last looked at whole
         self._said = ""
         self._stopped_for = ""
+        self._objection = ""  # the first that the declared start has had, at a pass or a step
         self._among_peers = self._peers_objection = ""
         self._copies: weakref.WeakKeyDictionary[Any, masters.Copies] = weakref.WeakKeyDictionary()  # by optimizer
         self._namer, self._has_closure = Namer(self._model), False
@@ -112,7 +113,7 @@ class Verifier:
         Work that was carried brings its own. `start` serves only if something else sets the adapter afterwards.
         """
         is_pulled, verdict = verdict is None, verdict or SOUND
-        self._said = self._stopped_for = ""
+        self._said = self._stopped_for = self._objection = ""
         self._begin_anew()  # A Learner asks its other processes itself.
         self.note_code(verdict.own_code, verdict.allowed_code)
         with self._harmless():
@@ -128,9 +129,16 @@ class Verifier:
     def note_forward(self, in_graph: Collection[str] = ()) -> None:
         self.has_had_a_pass = True
         with self._harmless():
+            self._ask_for_objection()
             if self.run or self._pulls != self._pulls_now():  # Otherwise the next step will not look either.
                 self._in_passes = self._in_passes.union(self._namer.names_in_a_pass(), in_graph)
                 self._is_pass_named = True
+
+    def _ask_for_objection(self) -> str:
+        if not self._declared:
+            return ""
+        self._objection = self._objection or self._declared[0].objection()
+        return self._objection
 
     def during_backward(self) -> None:
         """The other processes cannot step before this has returned, so they hear of code that this one alone has."""
@@ -170,7 +178,7 @@ class Verifier:
             if self.run:
                 self._stepped_from = self.run.stamp
                 self._meet(stepper, self.run)
-                if self._declared and (reason := self._declared[0].objection()):
+                if reason := self._ask_for_objection():
                     self._stop(self.run, reason)
                 if not has_closure:
                     self._note_pass(stepper, self.run)
@@ -179,6 +187,8 @@ class Verifier:
     def after_step(self, stepper: Any) -> None:
         with self._harmless():
             if self.run and self._has_closure:
+                if reason := self._ask_for_objection():
+                    self._stop(self.run, reason)
                 self._note_pass(stepper, self.run)
             if self.run:
                 self.run.gradients.after_step()
