@@ -183,7 +183,7 @@ def test_versions_dtypes_cards_and_bad_input(cluster, tmp_path, capsys):
         manifest = admin.export(name, out, **options).manifest
         card = ModelCard.load(out / "README.md")
         assert card.data.base_model == "lab/tiny"
-        assert all(fact in card.text for fact in (manifest, COMMIT, "3, which restores 1", "2, with 10 examples"))
+        assert all(fact in card.text for fact in (manifest, COMMIT, "3, which restores 1", "| 2 in round 1 |"))
 
     for options in (*({"lora": rank} for rank in (0, -1, 2.5, True, "8", 10**9)), {"lora": 2, "adapter": True}):
         with pytest.raises(Refused, match="--lora"):
