@@ -102,7 +102,7 @@ class StandIn:
             whole = functools.partial(normal, (spec.rows, spec.columns), 0.02, 0)
             each(matrix, SimpleNamespace(changed=bool(since), sparse=lambda it=entries: it, whole=whole), head)
         origin, published = SimpleNamespace(model_id="model"), SimpleNamespace(digest=f"v{self._version}")
-        return SimpleNamespace(origin=origin, published=published, version=self._version, write_base=None)
+        return SimpleNamespace(origin=origin, published=published, version=self._version, write_base=None, heeded="")
 
 
 class Given(Learner):

@@ -10,7 +10,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from exactmerge.client.admin.backup import restore
+from exactmerge.client.admin.backup import restore, snapshots
 from tests.drivers import programs
 from tests.drivers.programs import wait_until
 from tests.faults import checker
@@ -55,7 +55,8 @@ class Story(Script):
         self.cluster.revive()
         self.cluster.found()
         self.cluster.wait_until_ready()
-        for model in restore(admin := self.load.admin(DEADLINE_S), backup, accept_exposure=True).locked:
+        admin, newest = self.load.admin(DEADLINE_S), snapshots(backup)[-1].id  # It may be a copy that lags.
+        for model in restore(admin, backup, snapshot=newest, accept_exposure=True).locked:
             admin.confirm_sites(model)
 
     def copy_of_backup(self) -> Path:

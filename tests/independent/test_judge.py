@@ -132,7 +132,9 @@ def hold_other_bytes(events):
 
 
 def pull_one_old_matrix(events):
-    pull = find(events, "pull", version=2)
+    """At the highest rank the adapter has nearly all of two rounds, and the old matrix would be a right start."""
+    pulls = Evidence(events).done("pull", version=2)
+    pull = min(pulls, key=lambda e: e["adapter"]["config"]["r"] if e["adapter"] else 0)
     events.append({**pull, "digest": "torn", "base": {**pull["base"], KEY: find(events, "model")["base"][KEY]}})
 
 

@@ -310,7 +310,9 @@ def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_s
     hosts.kill("c")
     if seats == 5:
         bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mg", "mh"))
-    hosts.start(*("md", "me", "mf", "mg", "mh")[:seats], program=(sys.executable, "-c", NO_MOVES))
+        hosts.start("md", "me", "mf", "mg", "mh")
+    else:
+        hosts.start("md", "me", "mf", program=(sys.executable, "-c", NO_MOVES))
     hosts.start("c")  # Only this node gets new settings, and must not be sent to the old seats.
     hosts.wait_until_reachable()
     done = hosts.recover()

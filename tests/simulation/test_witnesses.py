@@ -138,7 +138,7 @@ def test_a_new_folder_gets_no_receipt_that_only_one_node_has_saved(ask):
 
 
 def cut_the_power_after(cluster, change):
-    """Whether a recovery would find the change on some disk."""
+    """On how many disks a recovery would find the change."""
     ledger_checkpoint.LOOK_S = 1000  # No note comes by itself in time.
     nodes = cluster.add_nodes(3)
     site, known = trained_site(cluster), len(cluster.ledger.history)
@@ -146,11 +146,37 @@ def cut_the_power_after(cluster, change):
     made = next(each for each in cluster.ledger.history[known:] if each.key.startswith(("site/", "identity/")))
     for node in nodes:
         node.kill(loses_power=True)
-    files = (data for node in nodes for name, data in node.disk.copy()[DATA].items() if name.startswith("note."))
-    notes = (decode(line, Note, "a note") for data in files for line in data.split(b"\n")[:-1:2])
-    return any(fact.revision == made.revision for note in notes for page in note.pages for fact in page)
+
+    def has_it(node):
+        files = (data for name, data in node.disk.copy()[DATA].items() if name.startswith("note."))
+        notes = (decode(line, Note, "a note") for data in files for line in data.split(b"\n")[:-1:2])
+        return any(fact.revision == made.revision for note in notes for page in note.pages for fact in page)
+
+    return sum(map(has_it, nodes))
 
 
 @pytest.mark.parametrize("change", ["withdrawal", "revocation"])
 def test_a_note_has_what_no_site_would_send_again(change):
     assert simulate(cut_the_power_after, change)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second node saves only its witness in time")
+def test_so_has_a_second_one():
+    assert simulate(cut_the_power_after, "withdrawal") >= 2
+
+
+def ask_a_last_node_for_an_old_receipt(cluster):
+    last, *others = cluster.add_nodes(3)
+    site, admin = trained_site(cluster), cluster.admin()
+    token = site.client.transport.token
+    elsewhere = Site(others[0].url, token, site.client.workspace.folder, progress=False)
+    receipt = elsewhere.push(site.folder / "trained", examples=1)
+    admin.close_round("notes", 1, wait=True, timeout=60)
+    for node in others:
+        node.kill()
+    anew = Site(last.url, token, site.folder / "new", progress=False, patience_s=15)
+    return anew.push(site.folder / "trained", examples=1) == receipt
+
+
+def test_a_last_node_still_gives_the_receipts_of_published_rounds():
+    assert simulate(ask_a_last_node_for_an_old_receipt)

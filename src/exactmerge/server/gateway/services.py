@@ -125,10 +125,17 @@ class Services:
     def has_ledger(self) -> bool:
         return not self.mirror.problem and host.now() - self.mirror.confirmed_at <= 5
 
+    async def confirm_version(self, model: Model) -> None:
+        """Before it is told of. Sites may read from a last node too."""
+        published = self.view.revision_of(key_of.version(model.name, model.version))
+        await self.store.confirmer.try_to_confirm(published, ANSWER_WAITS_S)
+
     async def confirm_receipt(self, receipt: Receipt) -> None:
         """A slow disk is waited for, as it is for the upload, unless the other nodes can do without this one."""
         view, revision = self.view, self.mirror.position.revision
-        if (model := view.models.get(receipt.model)) and model.receipt(receipt.site) == receipt:
+        if (model := view.models.get(receipt.model)) and receipt.round <= model.version:
+            return await self.confirm_version(model)
+        if model and model.receipt(receipt.site) == receipt:
             revision = view.revision_of(key_of.entry(model.name, receipt.site))  # A repeat needs no further save.
         patience_s = ANSWER_WAITS_S if self.store.health.is_degraded() else 2 * HUNG_FOR_GOOD_S  # file and folder
         try:

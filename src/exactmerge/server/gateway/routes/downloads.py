@@ -24,7 +24,6 @@ from exactmerge.rounds.identity import erasure
 from exactmerge.rounds.reports import history, status
 from exactmerge.rounds.review import exposure
 from exactmerge.rounds.scores import asking, filing, ranking
-from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway import access_log
@@ -34,7 +33,6 @@ from exactmerge.server.gateway.overload.fair_share import CROWD
 from exactmerge.server.gateway.overload.polling import Poll
 from exactmerge.server.gateway.renewing import renew
 from exactmerge.server.gateway.routes import derived
-from exactmerge.server.gateway.services import ANSWER_WAITS_S
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, check_folded
 from exactmerge.wire.transport import PAUSE_BYTES
 
@@ -170,8 +168,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
     )
     if answer.receipt and answer.receipt.round > answer.version:
         await services.confirm_receipt(answer.receipt)
-    published = services.view.revision_of(key_of.version(model.name, model.version))
-    await services.store.confirmer.try_to_confirm(published, ANSWER_WAITS_S)
+    await services.confirm_version(model)
     if call.response is None:
         return answer
     await call.response.write_eof(encode(answer))
