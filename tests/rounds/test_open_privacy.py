@@ -43,3 +43,10 @@ def test_a_round_is_held_that_a_standby_has_published_with_one_site_more():
             upload(cluster, each)
             publish(cluster)
     assert toy.model().version == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a site that stands out from the others is flagged")
+def test_a_round_of_two_equal_sites_is_flagged():
+    toy = Toy(sites="ab", min_sites=2)
+    upload(toy, "ab")
+    assert report.under_way(toy.model()).exposed

@@ -4,6 +4,8 @@ import asyncio
 import time
 from unittest import mock
 
+import pytest
+
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup import restoring as client
 from tests.drivers.programs import wait_until
@@ -24,14 +26,15 @@ def delete(cluster):
     time.sleep(30)
 
 
-def away_during_a_restore(cluster):
+def away_during_a_restore(cluster, is_tight):
     """How many files of the deleted rounds it keeps, and the fewest copies of the restored ones."""
     nodes = cluster.add_nodes(3)
     _, (site,) = create(cluster, width=64, keep_versions=20)
     run_rounds(cluster, site, [1])
     backup = back_up(cluster.admin(), cluster.folder / "backup").folder
     run_rounds(cluster, site, range(2, 16))
-    limit(nodes, most_used(nodes))
+    if is_tight:
+        limit(nodes, most_used(nodes))
     nodes[0].kill()
     delete(cluster)
     restore(cluster.admin(), backup, accept_exposure=True)
@@ -44,7 +47,12 @@ def away_during_a_restore(cluster):
 
 
 def test_a_node_that_was_away_gives_up_the_deleted_rounds_once_it_needs_the_room():
-    assert simulate(away_during_a_restore) == (0, 3)
+    assert simulate(away_during_a_restore, True) == (0, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="with room to spare, they go only as the restored model passes them")
+def test_or_as_soon_as_it_returns():
+    assert simulate(away_during_a_restore, False) == (0, 3)
 
 
 def restore_slowly(cluster):

@@ -128,3 +128,12 @@ def test_a_null_among_notes_by_patient_does_not_get_the_patients_listed():
     with pytest.raises(Refused) as refusal:
         record_of({f"Ann {at}": "Cough" for at in range(40)} | {"Bo": None}, None, (), "here")
     assert "Ann" not in str(refusal.value)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it then has no cell beyond the last heading")
+def test_a_slipped_row_whose_last_cell_was_empty_makes_no_record(written, tmp_path):
+    book, rows = openpyxl.Workbook(), [[100231, "Bo", "Cough", "Chest"]] * 6
+    for row in (["MRN", "Name", "Note", "Dept"], *rows, [100232, "Lee", "Annabel", "Rash"], *rows):
+        book.active.append(row)
+    book.save(tmp_path / "export")
+    assert "Annabel" not in written(None, "--text", "Note")
