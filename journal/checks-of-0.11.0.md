@@ -13,6 +13,10 @@ This note has what failed on the way, and what has not been checked. Each bug of
 | `upgrade/test_upgrade.py`, a new site at an earlier cluster | A new field in the upload's query made every earlier node refuse the push, with no advice. | It is a header now. |
 | `ops/test_access.py`, 16 cases | It had no values for the new route between nodes. | They were added. |
 | `ops/test_uploads_after_changes.py`, a damaged count | An expected failure passed, since its fix had come first. | The mark was removed. |
+| `independent/test_judge.py`, a pull with one old matrix, in CI | The corruption took the first pull of version 2. At rank 32 the adapter has nearly all of two rounds, so the old matrix was a right start: 0.90 units off, against 1.9 to 6.9 at other ranks. This is older than 0.11.0, and may be the test whose name was lost for 0.10.1. | It takes the pull of the lowest rank. |
+| `faults/test_schedules.py`, a backup of an older state, in CI | It restores a copy that lags, which now needs `--snapshot`. | It gives that. |
+| `train/test_examples.py`, the benchmark of a switch, in CI | Its stand-in for the cluster lacked a version's new field. | It has it. |
+| `train/test_lora_export.py`, the card, in CI | It expected the examples of a round of two sites, which a card now leaves out. | It expects the sites alone. |
 | `test_layers.py` | One test file imported another. | They are one file. |
 | `upgrade/test_upgrade.py`, nine cases, and `simulation/test_held_up.py` | Their checkouts were changed while they ran. Their output was not kept. | They passed in CI. |
 
@@ -24,7 +28,7 @@ This note has what failed on the way, and what has not been checked. Each bug of
 - A model-run test's older checker flagged runs with power cuts and with wrong clocks. It knows neither withdrawals by id nor the hold for an exposure, and goes by the nodes' clocks. It flagged no arithmetic, but its other reports were not run down.
 - In 8 bits, SmolLM2's `--lora` export scored 4.70 on six records, and the whole version 4.51.
 
-## Leads, from reading
+## Leads
 
 - `withdraw` on a full disk fails before it tells the cluster, and its deletions are not synced.
 - A folder of 0.10.1 may declare its withdrawal again after a restore, and so void later work.
@@ -33,6 +37,8 @@ This note has what failed on the way, and what has not been checked. Each bug of
 - `cluster confirm-empty` passes over silent hosts that a later order has retired. An order that is dropped by going back to an earlier `cluster/` holds until one with a higher number.
 - A job that has given way may wait for ever if a blob of version 0 that it does not need is out of reach. A closed round whose merge keeps failing keeps its memory from other models.
 - A Trainer's own loss could be sent from a private round if the loss's hook never fires and Opacus's marks are removed.
+- `records` writes XlsxWriter's 0 for a formula that was never calculated, and a refusal can quote a sheet's title, or a key that all JSON lines share. Each was seen once.
+- An admin whose own rotation is unconfirmed is told to repeat it, though the client has dropped the new token.
 - An erasure or an enrolment seems to stop a take-over halfway, as `stale`.
 
 ## Not checked
@@ -40,7 +46,7 @@ This note has what failed on the way, and what has not been checked. Each bug of
 - Nothing has run on CUDA, since no GPU could be had.
 - The slow link beside starved members, which keeps changing the leader, has not been run again with etcd's logs.
 - The hold for an exposure stops earlier scripts whose set-up publishes such a round. The fault tests' workloads accept the exposure, so none of them meets that hold.
-- The fixes for what the second tests found have had no further test by someone else.
+- Of the fixes for what the tests of the fixes found, only those of the second witness and of the members' notes were tested by someone else again. Those of seats, withdrawals, tables, training and the cache were not. Nor has anyone else read the tests of withdrawals in which later work now has a proof.
 
 ## For the work on slow machines
 

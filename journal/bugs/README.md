@@ -140,6 +140,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A rollback that gave a version up forgot its receipts](give-up-forgets-receipts.md)
 - [A node that was behind refused a resumed site as paused](stale-node-refuses-resumed-site.md)
 - [Factors from memory counted in every round, if they were vouched for](vouched-factors-count-twice.md)
+- [A last node refused the receipts of published rounds](last-node-refuses-old-receipts.md)
 
 ## A site's pulls, pushes and waits
 
@@ -389,6 +390,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [An upload left although its records were removed while it waited in line](withdrawn-while-in-line.md)
 - [A pull on overlayfs links a file that is mapped for writing](overlayfs-hides-a-writable-map.md)
 - [`records` let unnamed cells through, and refused ordinary files](tables-read-by-their-names.md)
+- [Tables that the reader by shape leaked, misread or refused](tables-of-other-shapes.md)
 
 ## Training with `train` or a `Learner`
 
@@ -544,6 +546,14 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The very adapter that was withdrawn counted in the next round](withdrawn-adapter-counts-in-next-round.md)
 - [A withdrawn upload was published, and the approver was not told](withdrawn-upload-approved-unawares.md)
 - [Work on a version that a restore had lost outlived a withdrawal](work-on-lost-version-outlives-withdrawal.md)
+- [A site fetched a version that was held for an exposure](earlier-request-shows-exposed-version.md)
+- [A round that an heir repeated without one site was published](heir-repeats-round-without-one-site.md)
+- [A repeated round in which one site sent no change was not held](idle-site-hides-a-repeated-round.md)
+- [Late work from after a withdrawal was not carried](later-work-dropped-for-withdrawn-upload.md)
+- [A private site paid its whole budget for a round that its withdrawal barred](private-site-pays-for-barred-rounds.md)
+- [A resumed checkpoint counted after a withdrawal](resumed-checkpoint-outlives-withdrawal.md)
+- [A second opt-out was missed while the replacing upload was on its way](second-opt-out-misses-the-replacement.md)
+- [A confirmed withdrawal is in only one node's note](withdrawal-is-in-one-note.md)
 
 ## Scores and the best version
 
@@ -1021,6 +1031,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Beside nearly full disks, new blobs stayed at two copies](new-blobs-stay-at-two-copies.md)
 - [An orderly stop threw away the uploads under way](orderly-stop-dropped-starts.md)
 - [One site's breaking link wiped out the others' starts](starts-grew-as-a-square.md)
+- [A resume at a tight disk throws its own start away](resume-drops-its-own-start.md)
 
 ## Draining and replacing nodes
 
@@ -1079,6 +1090,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A proxy's 521 ended a wait](wait-ends-on-proxy-5xx.md)
 - [A connection that sends one byte keeps its place for 15 s](begun-strangers-keep-their-places.md)
 - [Sites waited 50 s at a node that had hung up on them](hang-up-went-unheard.md)
+- [Under TLS a site does not hear a proxy's hang-up](hang-up-unheard-under-tls.md)
 
 ## Memory and load
 
@@ -1131,6 +1143,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A slow first pull holds up quick ones](slow-pull-holds-up-quick-ones.md)
 - [A small model's upload waited for another model's whole rush](small-model-waits-for-a-rush.md)
 - [Each waiting archive keeps a plan of its own](waiting-archives-keep-their-plans.md)
+- [A large piece that waits for the cache stops other models' pulls](waiting-piece-stops-other-pulls.md)
 
 ## Deployment and upgrades
 
