@@ -14,7 +14,7 @@ This note has what failed on the way, and what has not been checked. Each bug of
 | `ops/test_access.py`, 16 cases | It had no values for the new route between nodes. | They were added. |
 | `ops/test_uploads_after_changes.py`, a damaged count | An expected failure passed, since its fix had come first. | The mark was removed. |
 | `independent/test_judge.py`, a pull with one old matrix, in CI | The corruption took the first pull of version 2. At rank 32 the adapter has nearly all of two rounds, so the old matrix was a right start: 0.90 units off, against 1.9 to 6.9 at other ranks. This is older than 0.11.0, and may be the test whose name was lost for 0.10.1. | It takes the pull of the lowest rank. |
-| `faults/test_schedules.py`, a backup of an older state, in CI | It restores a copy that lags, which now needs `--snapshot`. | It gives that. |
+| `faults/test_schedules.py`, a backup of an older state, in CI, and then `independent/test_judge.py` twice | They restore copies that lag, which the machine that made the backups now refuses. | They restore as on a new machine, with the same command. |
 | `train/test_examples.py`, the benchmark of a switch, in CI | Its stand-in for the cluster lacked a version's new field. | It has it. |
 | `train/test_lora_export.py`, the card, in CI | It expected the examples of a round of two sites, which a card now leaves out. | It expects the sites alone. |
 | `test_layers.py` | One test file imported another. | They are one file. |

@@ -3,14 +3,16 @@
 They need the namespaces that `network.isolated` gives.
 """
 
+import os
 import random
 import shutil
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
-from exactmerge.client.admin.backup import restore, snapshots
+from exactmerge.client.admin.backup import restore
 from tests.drivers import programs
 from tests.drivers.programs import wait_until
 from tests.faults import checker
@@ -55,8 +57,9 @@ class Story(Script):
         self.cluster.revive()
         self.cluster.found()
         self.cluster.wait_until_ready()
-        admin, newest = self.load.admin(DEADLINE_S), snapshots(backup)[-1].id  # It may be a copy that lags.
-        for model in restore(admin, backup, snapshot=newest, accept_exposure=True).locked:
+        with mock.patch.dict(os.environ, XDG_STATE_HOME=str(backup.with_name("state of a new machine"))):
+            locked = restore(admin := self.load.admin(DEADLINE_S), backup, accept_exposure=True).locked
+        for model in locked:
             admin.confirm_sites(model)
 
     def copy_of_backup(self) -> Path:

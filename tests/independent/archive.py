@@ -62,13 +62,14 @@ def restore_backups(load):
     folder = load.folder / "elsewhere"
     cluster = json.loads(run(*EXACTMERGE, "up", "--dir", folder, "--nodes", 1, "--json"))
     url, token = cluster["nodes"][0]["url"], cluster["admin_token"]
+    elsewhere = ("env", f"XDG_STATE_HOME={folder}", *EXACTMERGE)  # a machine that knows of no later snapshot
     try:
         with Admin(url, token, progress=False) as admin:
             for backup in backups[:: max(1, -(-len(backups) // MOST_RESTORES))]:
                 source = ["--from", load.folder / backup["copy"], "--model", load.model]
                 facts = {"version": backup["version"], "saved": (backup["began"], backup["ended"])}
                 with load.call("restore", "admin", **facts) as event:
-                    run(*EXACTMERGE, "restore", *source, "--accept-exposure", "--url", url, "--token", token)
+                    run(*elsewhere, "restore", *source, "--accept-exposure", "--url", url, "--token", token)
                     _go_on(load, admin, Line(url, token, None), event)
                     admin.delete_model(load.model, admin.model_status(load.model).id)
     finally:
