@@ -321,6 +321,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A factor of zero hid a hook](zero-factor-hides-a-hook.md) (superseded)
 - [Plain `train` on BigBird is refused for own code](bigbird-is-refused-as-own-code.md)
 - [A script that cleared its hooks trained another model, and was verified](cleared-hooks-train-another-model.md)
+- [Hooks that are off for a pass go unseen](hooks-off-for-a-pass.md)
 
 ## Models, adapters and exports
 
@@ -350,6 +351,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A model with fused tensors could not be untied](untying-with-fused-tensors.md)
 - [A served classifier does not truncate](served-classifier-does-not-truncate.md)
 - [A site's `export --lora` could be 22% off](sites-adapter-has-the-grids-noise.md)
+- [A few large rows take a site's adapter past the bound on its rounding](large-rows-pass-the-bound-on-rounding.md)
 
 ## Training records and chat templates
 
@@ -452,6 +454,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A switch of versions ran under a script's autocast](switch-under-autocast.md)
 - [A Learner on experts aborted in a pull](threads-free-one-gradient-twice.md)
 - [No XLNet classifier can be trained or scored](xlnet-classifier-crashes.md)
+- [A compiled model's loss is not sent if the loop names its parameters](compiled-loss-is-not-sent.md)
 
 ## Carried and late work
 
