@@ -17,8 +17,22 @@ This note has what failed on the way, and what has not been checked. Each bug of
 | `faults/test_schedules.py`, a backup of an older state, in CI, and then `independent/test_judge.py` twice | They restore copies that lag, which the machine that made the backups now refuses. | They restore as on a new machine, with the same command. |
 | `train/test_examples.py`, the benchmark of a switch, in CI | Its stand-in for the cluster lacked a version's new field. | It has it. |
 | `train/test_lora_export.py`, the card, in CI | It expected the examples of a round of two sites, which a card now leaves out. | It expects the sites alone. |
+| `train/test_unseen_passes.py`, a step in a closure, in CI | The push was refused, but for another cause. With an earlier test's model kept alive, that repeats: both reach the same values, and the other's proof is the newer. | It takes a rate of its own. |
 | `test_layers.py` | One test file imported another. | They are one file. |
 | `upgrade/test_upgrade.py`, nine cases, and `simulation/test_held_up.py` | Their checkouts were changed while they ran. Their output was not kept. | They passed in CI. |
+
+## The scripts that showed the bugs
+
+At `139af341`, 76 of the 80 scripts on withdrawals, confirmed data and tables were right. These were not:
+
+| Script | Why |
+|---|---|
+| One withdrawal stops a round of three | Its site has no proof. It was right until [a resumed checkpoint](bugs/resumed-checkpoint-outlives-withdrawal.md) showed that a stamp alone tells nothing of an adapter's age. With a proof the site joins the round; without one the bug is open. |
+| The ledger's files are copied back under running nodes | [They still die](bugs/node-ends-without-a-word.md), and now say why. |
+| A log is put back past the last note | Its set-up needs an etcd that outlives its supervisor. `tests/ledger/test_rejoin.py` has its fault. |
+| A standby on a node cannot be ended alone | It needs 0.10.0, and standbys are gone. It was not run. |
+
+Of their controls, 77 were right. Those of the last two have no verdict. Nor has that of an adapter that counts again after a take-over, since its round is now held for an exposure. A copy that accepts the exposure is right.
 
 ## Seen, and not traced
 
@@ -46,7 +60,9 @@ This note has what failed on the way, and what has not been checked. Each bug of
 - Nothing has run on CUDA, since no GPU could be had.
 - The slow link beside starved members, which keeps changing the leader, has not been run again with etcd's logs.
 - The hold for an exposure stops earlier scripts whose set-up publishes such a round. The fault tests' workloads accept the exposure, so none of them meets that hold.
-- Of the fixes for what the tests of the fixes found, only those of the second witness and of the members' notes were tested by someone else again. Those of seats, withdrawals, tables, training and the cache were not. Nor has anyone else read the tests of withdrawals in which later work now has a proof.
+- Of the fixes for what the tests of the fixes found, only those of the second witness and of the members' notes were tested by someone else again. Those of seats, withdrawals, tables, training and the cache were not.
+- Second readers found most changed fault tests as strict. Some tests of the queues are slightly weaker: `test_status.py` gives the text that it expects, `test_surviving.py` and `test_turns.py` no longer test within one model, and `test_sheets.py` no longer demands `skips_lost`. The load of the upgrade tests has `min_sites=1`.
+- The scripts of earlier releases' bugs were rerun only in part.
 
 ## For the work on slow machines
 

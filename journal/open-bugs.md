@@ -7,6 +7,7 @@ Each known issue in the README, the docs and the changelog's upgrade steps has a
 | A curl push without noise reaches a node before it is refused | No server can keep curl from sending, so nothing in the product could make a test pass. |
 | A crash loses the last seconds of presence | The kill would have to beat the next write, so the test would pass now and then. The lost count of refused calls has a test. |
 | An erased name is in what nodes of 0.7.0 have logged | Those logs are the operator's files, which no later release holds. |
+| Busy nodes count as down; the ledger's leader keeps changing; a node ends for no known cause | None of the three has been made to repeat. |
 | A lost upload of 0.7.0's `train` is sent again after a withdrawal | It would take that release with torch. Its folder has no list of records, just like a `Learner`'s, which has a test. |
 
 For these, the test shows the cause. The symptom takes minutes, depends on the machine, or is one of several alike.

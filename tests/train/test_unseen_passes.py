@@ -45,7 +45,8 @@ PASSES = {
 @pytest.mark.parametrize(("way", "in_a_closure"), [*((way, False) for way in PASSES), ("plain", True)])
 def test_a_step_is_stopped_if_its_pass_lacked_the_hooks(federation, way, in_a_closure):
     round = next(rounds := (learner := federation.learner("site", rank=2)).rounds(overlap=False))
-    optimizer = torch.optim.SGD(trained(round.model), 1e-2)
+    # A rate of its own. Another test's model that still lives would prove the same values, and change the refusal.
+    optimizer = torch.optim.SGD(trained(round.model), 7.3e-3 + 1e-4 * in_a_closure)
 
     def backward():
         with without_hooks(round.model):
