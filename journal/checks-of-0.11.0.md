@@ -18,6 +18,7 @@ This note has what failed on the way, and what has not been checked. Each bug of
 | `train/test_examples.py`, the benchmark of a switch, in CI | Its stand-in for the cluster lacked a version's new field. | It has it. |
 | `train/test_lora_export.py`, the card, in CI | It expected the examples of a round of two sites, which a card now leaves out. | It expects the sites alone. |
 | `train/test_unseen_passes.py`, a step in a closure, in CI | The push was refused, but for another cause. With an earlier test's model kept alive, that repeats: both reach the same values, and the other's proof is the newer. | It takes a rate of its own. |
+| `ops/test_restoring_room.py`, a cut restore, in CI | It sized a disk by its snapshots. Those were large enough for the least `disk_bytes` only while expiry lagged. | Its first snapshot keeps eight versions, of which none can have expired. No second reader has seen that change. |
 | `test_layers.py` | One test file imported another. | They are one file. |
 | `upgrade/test_upgrade.py`, nine cases, and `simulation/test_held_up.py` | Their checkouts were changed while they ran. Their output was not kept. | They passed in CI. |
 

@@ -15,10 +15,11 @@ from tests.ops.common.backup_faults import copies, hasty
 
 
 def test_the_files_of_a_cut_restore_make_way_for_an_older_snapshot(start_cluster, tmp_path, monkeypatch):
-    federation, folder = Federation(start_cluster(nodes=1), tmp_path, keep_versions=4), tmp_path / "backup"
+    """Nothing expires before the first snapshot, so that is always larger than the least `disk_bytes`."""
+    federation, folder = Federation(start_cluster(nodes=1), tmp_path, keep_versions=8), tmp_path / "backup"
     taken = []
     for _ in range(2):
-        federation.advance(6)
+        federation.advance(8)
         taken.append(back_up(auditor(federation.admin), folder))
     cluster = start_cluster(nodes=1, settings={"disk_bytes": max(each.bytes for each in taken) * 5 // 4})
     send = restoring._send
