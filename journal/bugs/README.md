@@ -61,6 +61,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 ## Rounds, policies and status
 
+- [The first round drew no sample, or a paused site](first-draw-on-an-old-view.md)
 - [An `Admin` aimed a new call at an old round](admin-aims-new-call-at-old-round.md)
 - [An `Admin` called a new model behind its predecessor](admin-stuck-behind-after-model-made-anew.md)
 - [A change that had been made could be called refused after a node's `behind`](behind-taken-for-no-effect.md)

@@ -4,7 +4,9 @@ import time
 from contextlib import suppress
 from unittest import mock
 
-from exactmerge import Admin
+import pytest
+
+from exactmerge import Admin, Site
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
 from exactmerge.client.site.push import sending
@@ -17,7 +19,7 @@ from exactmerge.server.store.care.upkeep import ORPHAN_S
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.disk import Inode
 from tests.simulation.nemesis import BLOBS
-from tests.simulation.runner import simulate
+from tests.simulation.runner import Run, simulate, simulate_each
 from tests.simulation.seeds import SimulatedWorkload
 
 
@@ -149,3 +151,28 @@ def resumed_site(cluster):
 
 def test_a_node_that_is_behind_judges_a_cover_again_before_it_refuses():
     assert simulate(resumed_site) == 1
+
+
+def first_call_after(cluster, change):
+    """The first site comes to a node that has not heard of the admin's last change. Returns whom the round asks."""
+    behind = cluster.add_nodes(5)[0]
+    load = SimulatedWorkload(cluster, Shape(sites=6, layers=0, width=16, policy={"min_sites": 1}))
+    admin, tokens = Admin(cluster.urls[1], cluster.token), load.create()
+    changes = {
+        "sample": lambda: admin.set_policy("notes", sample=2, round_every="1h"),
+        "pauses": lambda: [admin.pause_site("notes", f"site{number}") for number in range(3, 6)],
+    }
+    last = changes.pop(change)
+    for other in changes.values():
+        other()
+    time.sleep(2)
+    cluster.ledger.lag_s[behind.machine] = 1.0
+    last()
+    Site(behind.url, tokens["site0"], cluster.folder / "first").latest()
+    return admin.model_status("notes").drawn_awaited
+
+
+@pytest.mark.parametrize("change", ["sample", "pauses"])
+def test_the_first_draw_goes_by_the_admins_last_change(change):
+    for drawn in simulate_each((Run(first_call_after, (change,), seed) for seed in range(3)), 1):
+        assert len(drawn) == 2 and set(drawn) < {"site0", "site1", "site2"}

@@ -55,7 +55,10 @@ async def _note_use(call: Call, claimed: SiteName) -> None:
         check_site_token(view, claimed, call.token)
         return admin.join(view, *claimed, call.services.mirror.seen_open_s(claimed.model))
 
-    if obstacles.is_to_join(call.services.view.model(claimed.model, unfinished=True), claimed.site):
+    model = call.services.view.model(claimed.model, unfinished=True)
+    if obstacles.is_to_join(model, claimed.site):
+        if not model.joined:  # The first site brings the draw, which goes by more keys than a write can guard.
+            await call.services.mirror.sync()
         await call.services.mirror.transact(decide)
     check_site_token(call.services.view, claimed, call.token)
 
