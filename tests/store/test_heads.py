@@ -1,4 +1,4 @@
-"""A node decodes a new version's heads before the uploads that are read against them."""
+"""A node decodes an open round's heads before the uploads that are read against them."""
 
 import asyncio
 from types import SimpleNamespace
@@ -6,47 +6,82 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.server.node.node import _read_heads
+from exactmerge.flow.memory import head_bytes
+from exactmerge.server.asyncio_tools import Signal
+from exactmerge.server.gateway.warming import HeadReader
 from exactmerge.server.store.heads import Heads
 from tests.rounds.toy import LAYOUT, Toy
 
+ALL = set(range(20))
+
 
 class Node:
-    """Stands in for the services, the catalog and the health of a node that is busy until `has_room`."""
+    """Stands in for the store, the catalog and the health of a node that is busy until `has_room`."""
 
-    def __init__(self, width):
-        self.store = self.health = self
-        self.catalog = SimpleNamespace(layout=self.layout, heads=self.decode)
-        self.heads, self.has_room, self.decoded = Heads(1 << 40), False, set()
+    def __init__(self, width, names=("m",), models_that_fit=10):
+        self.mirror = self.view = self.health = self
+        self.catalog, self.changed = SimpleNamespace(layout=self.layout, heads=self.decode), Signal()
         self._layout = replace(LAYOUT, matrices=(replace(LAYOUT.matrices[0], rows=width, columns=width),) * 20)
-        self.model = SimpleNamespace(name="m", version=1, accepted=["another node's upload"], round=Toy().model().round)
-        self.model.kept = lambda version: SimpleNamespace(manifest="hash")
+        self.heads, self.has_room = Heads(models_that_fit * 20 * head_bytes(self._layout, 0)), False
+        self.decoded = {name: [] for name in names}
+        self.models = {name: self._model(name, published_at) for published_at, name in enumerate(names)}
+        self.model, self._tasks = self.models.get, []
+
+    def _model(self, name, published_at):
+        version = SimpleNamespace(manifest="hash", published_at=published_at)
+        state = {"version": 1, "versions": {1: version}, "accepted": [], "round": Toy().model().round}
+        return SimpleNamespace(name=name, kept=lambda _: version, **state)
+
+    def signals(self, name):
+        return SimpleNamespace(changed=self.changed, milestone=self.changed)
 
     async def layout(self, model):
         return self._layout
 
     async def decode(self, model, version, shard):
-        self.decoded.add(shard)
+        self.decoded[model.name].append(shard)
         return [None]
 
     async def wait_for_room(self, is_due):
         while not (is_due() or self.has_room):
             await asyncio.sleep(0)
 
+    async def read(self, name="m"):
+        """Until it has nothing left to do. Returns the shards whose heads it has decoded meanwhile."""
+        self.decoded[name].clear()
+        reader = HeadReader(self, self.catalog, self.heads, name)
+        self._tasks.append(asyncio.create_task(reader.step()))
+        await self.settle()
+        return set(self.decoded[name])
 
-async def test_few_heads_are_read_at_once_even_after_the_first_upload():
+    async def settle(self):
+        self.changed.fire()
+        for _ in range(1000):
+            await asyncio.sleep(0)
+
+
+async def test_few_heads_are_read_at_once_and_only_once():
     node = Node(width=576)
-    await asyncio.wait_for(_read_heads(node, node.model, 1), 10)
-    assert node.decoded == set(range(20))
+    assert [await node.read(), await node.read()] == [ALL, set()]
 
 
 @pytest.mark.parametrize("is_open", [True, False])
 async def test_many_heads_wait_for_room_and_are_left_once_the_round_has_closed(is_open):
     node = Node(width=1 << 20)
-    reading = asyncio.create_task(_read_heads(node, node.model, 1))
-    for _ in range(100):
-        await asyncio.sleep(0)
-    assert not node.decoded
-    node.has_room, node.model.round = True, replace(node.model.round, open=is_open)
-    await asyncio.wait_for(reading, 10)
-    assert len(node.decoded) == 20 * is_open
+    assert not await node.read()
+    node.has_room, node.model("m").round = True, replace(node.model("m").round, open=is_open)
+    await node.settle()
+    assert len(node.decoded["m"]) == 20 * is_open
+
+
+async def test_many_heads_wait_for_no_room_once_the_uploads_have_begun():
+    node = Node(width=1 << 20)
+    node.model("m").accepted.append("another node's upload")
+    assert len(await node.read()) == 20
+
+
+async def test_an_older_models_heads_displace_no_others_until_its_uploads_begin():
+    node = Node(width=576, names=("older", "newer"), models_that_fit=1)
+    assert [await node.read("newer"), await node.read("older"), await node.read("newer")] == [ALL, set(), set()]
+    node.model("older").accepted.append("an upload")
+    assert await node.read("older") == ALL

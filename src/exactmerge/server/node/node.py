@@ -13,13 +13,12 @@ from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
-from exactmerge.flow.memory import head_bytes, plan_for
+from exactmerge.flow.memory import plan_for
 from exactmerge.formats.names import token_hash
 from exactmerge.rounds import participation
 from exactmerge.rounds.archive import going_back, migration
 from exactmerge.rounds.state import audit_log
 from exactmerge.rounds.state.facts import Generation
-from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget, all_of, cancel_spawned, forever, persist, spawn
 from exactmerge.server.gateway import renewing
@@ -31,7 +30,7 @@ from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.routes.dashboard import keep_history
 from exactmerge.server.gateway.scores.ranker import Ranker
 from exactmerge.server.gateway.services import Services
-from exactmerge.server.gateway.warming import warm, warm_early
+from exactmerge.server.gateway.warming import HeadReader, warm, warm_early
 from exactmerge.server.host import Host
 from exactmerge.server.merger.folder import fold
 from exactmerge.server.merger.publishing import Driver
@@ -59,7 +58,6 @@ FEWEST_MOVERS, MOST_MOVERS = 4, 8
 MOST_CHECKERS = 8  # More would only queue for the interpreter's lock. See journal/checks-in-workers.md.
 CHECK_NICENESS = 2  # Below the loop and the sockets, and above the products, which no site waits for yet.
 CONVERT_NICENESS = 5  # Like the products: bases, forms and archives are in no round's way.
-FEW_HEAD_BYTES = 32 * limits.MIB  # A model's heads up to this take too little time to get in any download's way.
 
 log = logging.getLogger(__name__)
 
@@ -214,23 +212,9 @@ async def _work(membership: Membership, tools: Tools, services: Services, traffi
     )
 
 
-async def _read_heads(services: Services, model: Model, version: int) -> None:
-    """While the sites train. Otherwise the first uploads would wait for every head to be fetched and decoded."""
-    layout = await services.catalog.layout(model)
-    are_few = sum(head_bytes(layout, matrix) for matrix in range(len(layout.matrices))) <= FEW_HEAD_BYTES
-
-    def is_too_late() -> bool:
-        return model.version != version or not model.round.open
-
-    for shard in (shard for shard in layout.shards if shard.heads):
-        await services.store.health.wait_for_room(lambda: are_few or is_too_late())
-        if is_too_late() or not await services.heads.warm(services.catalog, model, version, shard):
-            return
-
-
 async def _tend_models(tools: Tools, services: Services) -> None:
     """Gives each model its scheduler and driver, and fills the cache with each new version."""
-    store, catalog, versions = tools.store, tools.catalog, dict[str, int]()
+    store, catalog, heads, versions = tools.store, tools.catalog, tools.heads, dict[str, int]()
     tended: dict[tuple[str, Generation], list[asyncio.Task[None]]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
@@ -251,13 +235,13 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                         tasks.create_task(forever(partial(learn_age, store, name), 0, "learning the round's age")),
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),
+                        tasks.create_task(forever(HeadReader(store, catalog, heads, name).step, 0, "reading heads")),
                         tasks.create_task(forever(Ranker(services, name).step, 0, "ranking the versions")),
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():
                     newest = model.versions[model.version]
                     store.health.expect_downloads(newest.download_bytes * newest.sites / max(1, len(view.fit)))
                     spawn(warm(catalog, model))
-                    spawn(_read_heads(services, model, model.version))
                 if model.version >= 0:
                     versions[name] = model.version
             catalog.bases.forget(lambda blob: blob not in view.blobs)  # noqa: B023

@@ -93,9 +93,14 @@ class Heads:
         task = self._keep(catalog, model, layout, version, layout.shards[shard])
         return await (asyncio.shield(task) if task else catalog.heads(model, version, shard))
 
-    async def warm(self, catalog: Catalog, model: Model, version: int, shard: Shard) -> bool:
-        """False if there is no room for the shard's heads."""
-        task = self._keep(catalog, model, await catalog.layout(model), version, shard)
+    async def warm(self, catalog: Catalog, model: Model, version: int, shard: Shard, displaces: bool) -> bool:
+        """False if there is no room for the shard's heads. Unless it `displaces` others, only free room counts."""
+        layout = await catalog.layout(model)
+        if not (
+            displaces or (version, shard.number) in self._held(model).heads or self._fits(_size(layout, shard.heads))
+        ):
+            return False
+        task = self._keep(catalog, model, layout, version, shard)
         return task is not None and bool(await asyncio.shield(task))
 
     def _keep(
@@ -121,8 +126,11 @@ class Heads:
         self._models.move_to_end(model.name)
         return held
 
+    def _fits(self, size: int) -> bool:
+        return sum(held.size for held in self._models.values()) + size <= self._limit_bytes
+
     def _make_room(self, size: int) -> bool:
-        while sum(held.size for held in self._models.values()) + size > self._limit_bytes:
+        while not self._fits(size):
             if len(self._models) == 1:
                 return False
             self._models.popitem(last=False)[1].end_loans()
