@@ -31,3 +31,12 @@ def test_only_one_and_the_same_call_counts_as_stuck():
         soundness.see_calls(now, calls)
         verdicts.append(soundness.is_stuck)
     assert verdicts == [False, False, False, True, False]
+
+
+def test_a_trial_does_not_hang_while_the_calls_ahead_of_it_go_on_ending():
+    soundness, verdicts = Soundness(), []
+    soundness.begin(0, "abc")
+    for now, calls in ((9, "bc"), (18, "cx"), (27, "y"), (36, "z"), (37, "")):
+        verdicts.append(soundness.is_hung(now))
+        soundness.see_calls(now, calls)
+    assert verdicts == [False, False, False, False, True]

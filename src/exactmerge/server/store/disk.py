@@ -161,6 +161,7 @@ class Disk:
         """Bytes move on the few `threads`. The many `waiters` do what mostly waits, such as syncs."""
         self.folder, self.meter, self._limit = folder, meter, limit_bytes
         self.files, self.reads, self.threads, self.waiters = files, Reads(files), Crew(threads), Crew(waiters)
+        self.apart = Crew(waiters.another())  # for small calls, which must not queue behind the syncs of blobs
         self._workers, self._blobs_folder = workers or Workers(), folder / "blobs"
         self.blobs: dict[BlobId, int] = {}
         self.aside: dict[BlobId, int] = {}  # files in `blobs/` that do not count: damaged, unreadable or unsynced

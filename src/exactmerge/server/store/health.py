@@ -139,8 +139,8 @@ class Health:
 
     async def try_disk(self) -> None:
         had_failed = self._soundness.has_failed(host.now())
-        self._soundness.begin(host.now())
-        is_written = await self._disk.waiters.run(self._disk.takes_writes)
+        self._soundness.begin(host.now(), self._disk.calls.copy())
+        is_written = await self._disk.apart.run(self._disk.takes_writes)
         self._soundness.end(host.now(), is_written)
         if self._soundness.has_failed(host.now()) and not had_failed:
             log.error("the disk of %s cannot be written, so this node's copies no longer count", self._disk.folder)
