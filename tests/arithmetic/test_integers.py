@@ -4,7 +4,14 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic import _integers
-from exactmerge.arithmetic.sums.integers import MOST_WEIGHT, Group, all_groups, fullest_group, is_worth_halving
+from exactmerge.arithmetic.sums.integers import (
+    MOST_WEIGHT,
+    Group,
+    all_groups,
+    fullest_group,
+    is_worth_halving,
+    is_worth_pairing,
+)
 
 KERNELS = range(1, _integers.IS_AVAILABLE + 1)
 pytestmark = pytest.mark.skipif(not KERNELS, reason="this processor has no integer products")
@@ -16,19 +23,21 @@ def best_kernel_afterwards():
     _integers.use(KERNELS[-1])
 
 
-def product(b, a, groups):
+def product(b, a, groups, in_pairs):
     """`b` and `a` hold a component in each row."""
     total = np.full((b.shape[1], a.shape[1]), np.nan)
     sides = [(np.pad(side, ((1, 0), (0, 0))), side.shape[1], 0, side.shape[1]) for side in (b, a)]
     for number, group in enumerate(groups):
-        _integers.multiply(*sides, group, total, number > 0)
+        _integers.multiply(*sides, group, total, number > 0, in_pairs)
     return total
 
 
 def every_way():
+    """Whether halved, and whether in pairs."""
     for kernel in KERNELS:
         _integers.use(kernel)
-        yield from range(_integers.can_halve() + 1)
+        yield False, False
+        yield _integers.can_halve(), True
 
 
 def counts(values):
@@ -37,10 +46,10 @@ def counts(values):
 
 def check_exact(b, a):
     exact = b.T.astype(np.float64) @ a
-    for halved in every_way():
+    for halved, in_pairs in every_way():
         order = np.pad(np.arange(1, 1 + len(b), dtype=np.int32), (0, -len(b) % (32 << halved)))
         group = Group(order, np.ones(len(order) // (16 << halved), np.int16), 1.0, halved)
-        assert (product(b, a, [group]) == exact).all()
+        assert (product(b, a, [group], in_pairs) == exact).all()
 
 
 @pytest.mark.parametrize("spread", [0, 3, 14, 17, 22, 26, 36, 45, 60, 1000])
@@ -85,19 +94,29 @@ def test_one_large_lane_anywhere_in_a_panel_is_seen():
         check_exact(counts(b.reshape(32, 32)), counts(a.reshape(32, 32)))
 
 
+@pytest.mark.parametrize(("left", "right"), [(64, 63), (64, 64), (-64, -64), (-65, -64), (127, 1), (-2, -127)])
+def test_a_pair_whose_sum_is_at_the_end_of_8_bits_is_exact_in_every_place(left, right):
+    """Components that are four apart are paired. Each place has a tile of its own, whose other counts are small."""
+    b, a = np.random.default_rng(0).integers(-1, 2, (2, 32, 32 * 32))
+    for place in range(32):
+        b[place, 33 * place], a[place ^ 4, 32 * place + 5 * place % 32] = left, right
+    check_exact(counts(b), counts(a))
+
+
 @pytest.mark.parametrize("mean", [0, 1000])
 def test_components_of_many_powers_are_summed_exactly(mean):
     rng = np.random.default_rng(0)
     b, a = (counts(rng.normal(mean, 17, (3000, length))) for length in (77, 300))
     exponents = np.rint(rng.normal(-20, 3, len(b))).astype(np.int32)
     exact = np.ldexp(b.T.astype(np.float64), exponents) @ a
-    for halved in every_way():
-        assert (product(b, a, all_groups(exponents, halved)) == exact).all()
+    for halved, in_pairs in every_way():
+        assert (product(b, a, all_groups(exponents, halved), in_pairs) == exact).all()
         group = fullest_group(exponents, halved)
         taken = group.order.ravel() - 1
         assert len(taken) > 1500 and taken.min() >= 0
         assert group.multipliers.sum() * group.order.shape[1] <= MOST_WEIGHT
-        assert (product(b, a, [group]) == np.ldexp(b[taken].T.astype(np.float64), exponents[taken]) @ a[taken]).all()
+        expected = np.ldexp(b[taken].T.astype(np.float64), exponents[taken]) @ a[taken]
+        assert (product(b, a, [group], in_pairs) == expected).all()
 
 
 @pytest.mark.parametrize("spread", [1, 30])
@@ -107,11 +126,10 @@ def test_every_kernel_rounds_a_sum_alike(spread):
     b, a = (counts(rng.normal(0, 40, (1201, length))) for length in (150, 333))
     b[0] = a[0] = 0
     groups, totals = all_groups(np.rint(rng.normal(-60, spread, 1200)).astype(np.int32), False), set()
-    for kernel in KERNELS:
-        _integers.use(kernel)
+    for _, in_pairs in every_way():
         total = np.full((70, 333), 1 / 3)
         for group in groups:
-            _integers.multiply((b, 150, 64, 70), (a, 333, 5, 300), group, total, True)
+            _integers.multiply((b, 150, 64, 70), (a, 333, 5, 300), group, total, True, in_pairs)
         assert (total[:, :5] == 1 / 3).all() and (total[:, 305:] == 1 / 3).all() and (total != 1 / 3).any()
         totals.add(total.tobytes())
     assert len(totals) == 1
@@ -123,3 +141,11 @@ def test_only_small_counts_of_large_matrices_take_strassens_method():
 
     _integers.use(1)
     assert halves(21, 2048) and not halves(26, 2048) and not halves(14, 256)
+
+
+def test_only_small_counts_are_paired(monkeypatch):
+    def pairs(spread):
+        return is_worth_pairing(*counts(np.random.default_rng(0).normal(0, spread, (2, 256, 2048))))
+
+    monkeypatch.setattr(_integers, "gains_by_pairs", lambda: True)
+    assert pairs(21) and not pairs(26)

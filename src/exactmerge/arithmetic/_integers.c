@@ -19,7 +19,8 @@ static int kernel_in_use; /* 1 with AVX2, 2 with VNNI, and 3 with AMX */
 /* It asks for each set that a kernel is compiled for, since a hypervisor can hide any one of them. */
 static int best_kernel(void) {
     if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return 0;
-    if (!__builtin_cpu_supports("avx512f") || !__builtin_cpu_supports("avx512vnni")) return 1;
+    if (!__builtin_cpu_supports("avx512f") || !__builtin_cpu_supports("avx512bw")) return 1;
+    if (!__builtin_cpu_supports("avx512vnni")) return 1;
     return has_amx() ? 3 : 2;
 }
 
@@ -40,6 +41,11 @@ static int are_within(const Py_buffer *numbers, Size low, Size high) {
 
 /* With VNNI, the sums and the packing would take about as long as the product that they save. */
 static PyObject *can_halve(PyObject *self, PyObject *args) { return PyBool_FromLong(kernel_in_use == 1); }
+
+/* Intel's cores add vectors only in the units that multiply them. */
+static PyObject *gains_by_pairs(PyObject *self, PyObject *args) {
+    return PyBool_FromLong(kernel_in_use == 2 && __builtin_cpu_is("amd"));
+}
 
 static bool take_runs(Runs *runs, const Py_buffer *multipliers) {
     *runs = (Runs){multipliers->buf, multipliers->len / 4};
@@ -62,15 +68,17 @@ static PyObject *multiply(PyObject *self, PyObject *args) {
     Py_buffer buffers[5], *b = buffers, *a = buffers + 1, *order = buffers + 2, *multipliers = buffers + 3,
                           *total = buffers + 4;
     Side left = {.is_left = true}, right = {.is_left = false};
-    Product job = {.kernel = kernel_in_use == 1 ? &AVX2_KERNEL : &VNNI_KERNEL};
-    if (!PyArg_ParseTuple(args, "(y*nnn)(y*nnn)(y*y*dp)w*p", b, &left.rows.length, &left.first, &left.count, a,
+    Product job = {0};
+    int in_pairs = 0;
+    if (!PyArg_ParseTuple(args, "(y*nnn)(y*nnn)(y*y*dp)w*p|p", b, &left.rows.length, &left.first, &left.count, a,
                           &right.rows.length, &right.first, &right.count, order, multipliers, &job.scale, &job.halved,
-                          total, &job.keep))
+                          total, &job.keep, &in_pairs))
         return NULL;
     const bool fits = take_runs(&job.runs, multipliers) && (!job.halved || kernel_in_use == 1) &&
                       holds(order, 2 * job.runs.chains * SHORT_RUN << job.halved, F32) && take_side(&left, b, order) &&
                       take_side(&right, a, order) && holds(total, left.count * right.rows.length, F64);
     if (!fits) return finish(buffers, 5, 0);
+    job.kernel = kernel_in_use == 1 ? &AVX2_KERNEL : in_pairs ? &PAIRING_KERNEL : &VNNI_KERNEL;
     job.order = order->buf;
     job.total = (double *)total->buf + right.first;
     job.stride = right.rows.length;
@@ -107,6 +115,7 @@ static PyObject *add_sums(PyObject *self, PyObject *args) {
 static PyMethodDef methods[] = {
     {"use", use, METH_VARARGS, NULL},
     {"can_halve", can_halve, METH_NOARGS, NULL},
+    {"gains_by_pairs", gains_by_pairs, METH_NOARGS, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_sums", add_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -7,8 +7,11 @@ def use(kernel: int, /) -> None:
     """Switch kernels, to compare them. They give the same bytes."""
 
 def can_halve() -> bool: ...
-def multiply(b: Side, a: Side, group: tuple[Array, Array, float, bool], total: Array, keep: bool, /) -> None:
-    """`total` has these rows alone, and all of the columns."""
+def gains_by_pairs() -> bool: ...
+def multiply(
+    b: Side, a: Side, group: tuple[Array, Array, float, bool], total: Array, keep: bool, in_pairs: bool = False, /
+) -> None:
+    """`total` has these rows alone, and all of the columns. `in_pairs` changes only the speed, and only with VNNI."""
 
 def add_sums(
     values: Array,

@@ -15,7 +15,7 @@ TARGET INLINE void OWN(head_strip)(const Panels *head, Size rank, int precise, S
         const double *right = (double *)head->right + rank * PANEL_COLUMNS;
         double tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
         for (Size column = 0; column < least(STRIP, head->columns - first); column += PANEL_COLUMNS) {
-            OWN(wide_tile)(left + row * head->capacity, right + (first + column) * head->capacity, depth, tile);
+            OWN(wide_tile)(left + row * head->capacity, right + (first + column) * head->capacity, depth, tile, NULL);
             for (int i = 0; i < PANEL_ROWS; i++) memcpy(product + i * STRIP + column, tile[i], sizeof tile[i]);
         }
     }

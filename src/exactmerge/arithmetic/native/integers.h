@@ -29,9 +29,14 @@ typedef int8_t Words[CHAIN_VALUES] ALIGNED; /* (CHAIN_WORDS, SIDE, 4) */
 
 typedef struct {
     Words words;           /* The processor takes one side unsigned, so those on the right have gained 128. */
-    int32_t offsets[SIDE]; /* on the left, what takes that off again */
-    const int8_t *excess;  /* what each value has beyond 127 in size. It is NULL if none has any. */
-    int32_t squares[2], peaks[2]; /* the AVX2 kernel's bounds, for each half of the panel */
+    int32_t offsets[SIDE]; /* what takes that off again, and whatever else a kernel adds to a whole row or column */
+    union {
+        struct {                          /* for the AVX2 kernel */
+            const int8_t *excess;         /* what each value has beyond 127 in size. It is NULL if none has any. */
+            int32_t squares[2], peaks[2]; /* of each half of the panel */
+        };
+        uint64_t pair_peaks[2][4]; /* for VNNI, by run and band: a byte for each component of the paired words */
+    };
 } Chain;
 
 typedef uint32_t Sums[SIDE][SIDE] ALIGNED;
@@ -41,11 +46,13 @@ typedef struct {
     Size chains;
 } Runs;
 
+typedef struct Product Product;
+typedef struct Block Block;
+
 typedef struct {
     int run_bit; /* Of a component's place in a chain, this bit says which of the two runs it is from. */
     void (*describe)(Chain *chain, const int16_t *multipliers, bool is_left);
-    /* Two panels. With each chain it fetches half a chain's bytes from `ahead` on. */
-    void (*multiply)(const Chain *left, const Chain *right, Runs runs, uintptr_t ahead, Sums out);
+    void (*add_block)(const Product *job, const Block *block); /* to the total */
 } Kernel;
 
 typedef struct {
@@ -56,7 +63,7 @@ typedef struct {
     int8_t *spare_excess; /* with room for every chain. Little of it is ever touched. */
 } Side;
 
-typedef struct {
+struct Product {
     const Kernel *kernel;
     const int32_t *order; /* the components, run by run */
     Runs runs;
@@ -64,7 +71,7 @@ typedef struct {
     double scale, *total;
     Size stride; /* of the total's rows */
     int keep;    /* whether the product is added to the total, or stored there */
-} Product;
+};
 
 /* Quarters are numbered by their half of the rows or columns, and then by their half of the components. */
 typedef struct {
@@ -74,11 +81,6 @@ typedef struct {
 static const Operand OPERANDS[2][7] = {
     {{0, 1, 3}, {0, 0, 0}, {2, -1, 3}, {1, -1, 0}, {3, 0, 3}, {0, 1, 2}, {1, 1, 3}}, /* on the right */
     {{0, 1, 3}, {2, 1, 3}, {0, 0, 0}, {3, 0, 3}, {0, 1, 1}, {2, -1, 0}, {1, -1, 3}},
-};
-
-/* The sign with which each of the seven products goes into each quarter of the result. */
-static const int8_t RESULTS[7][4] = {
-    {1, 0, 0, 1}, {0, 0, 1, -1}, {0, 1, 0, 1}, {1, 0, 1, 0}, {-1, 1, 0, 0}, {0, 0, 0, 1}, {1, 0, 0, 0},
 };
 
 INLINE Size products_of(const Product *job) { return job->halved ? 7 : 1; }
@@ -176,67 +178,18 @@ static void pack_side(const Product *job, Side side) {
     for (Size chain = 0; chain < job->runs.chains; chain++) pack_chain(job, &side, chain);
 }
 
-AVX2 INLINE void add_signed(Sums product, int sign, Sums out) {
-    for (int i = 0; i < SIDE; i++)
-        for (int j = 0; j < SIDE; j += 8) {
-            const __m256i term = _mm256_sign_epi32(LOAD(&product[i][j]), _mm256_set1_epi32(sign));
-            STORE(&out[i][j], _mm256_add_epi32(LOAD(&out[i][j]), term));
-        }
-}
-
-typedef struct {
+struct Block {
     const Chain *left, *right;
     Size rows, columns;
-    Sums *parts; /* (BLOCK_PANELS, BLOCK_PANELS, 4 quarters or 1). They are zero between blocks. */
+    Sums *parts; /* (BLOCK_PANELS, BLOCK_PANELS, 4 quarters or 1). For AVX2, and zero between blocks. */
     double *total;
-} Block;
+};
 
-INLINE Sums *parts_at(const Product *job, const Block *block, Size row_panel, Size column_panel) {
-    return block->parts + ((row_panel * BLOCK_PANELS + column_panel) << 2 * job->halved);
-}
-
-/* One product's panels stay in the second-level cache, and its tiles share the fetching of the next one's. */
-AVX2 static void multiply_block(const Product *job, const Block *block) {
-    const Size step = SIDE << job->halved, chains = job->runs.chains;
-    for (Size number = 0; number < products_of(job); number++)
-        for (Size i = 0; i * step < block->rows; i++)
-            for (Size j = 0; j * step < block->columns; j++) {
-                const Chain *left = block->left + number * BLOCK_PANELS * chains;
-                const Chain *right = block->right + number * BLOCK_PANELS * chains;
-                const Size half_panels = 2 * (BLOCK_PANELS + i) + j % 2;
-                const uintptr_t ahead = (uintptr_t)(j < 2 ? left : right) + half_panels * chains * sizeof(Chain) / 2;
-                Sums product;
-                job->kernel->multiply(left + i * chains, right + j * chains, job->runs, ahead, product);
-                Sums *parts = parts_at(job, block, i, j);
-                for (int part = 0; part < 1 << 2 * job->halved; part++)
-                    if (RESULTS[number][part]) add_signed(product, RESULTS[number][part], parts[part]);
-            }
-}
-
-/* Takes one row of a tile, and leaves zeros. */
-AVX2 INLINE void move_row(const Product *job, uint32_t *sums, Size width, double *out) {
-    const __m256d scale = _mm256_set1_pd(job->scale);
-    Size j = 0;
-    for (; j + 4 <= width; j += 4) {
-        const __m256d product = _mm256_cvtepi32_pd(_mm_load_si128((const __m128i *)(sums + j)));
-        const __m256d before = job->keep ? _mm256_loadu_pd(out + j) : _mm256_setzero_pd();
-        _mm256_storeu_pd(out + j, _mm256_fmadd_pd(product, scale, before));
-    }
-    for (; j < width; j++) out[j] = __builtin_fma((int32_t)sums[j], job->scale, job->keep ? out[j] : 0);
-    for (j = 0; j < SIDE; j += 8) STORE(sums + j, _mm256_setzero_si256());
-}
-
-AVX2 static void move_to_total(const Product *job, const Block *block) {
-    const Size step = SIDE << job->halved;
-    for (Size row = 0; row < block->rows; row++)
-        for (Size column = 0; column < block->columns; column += SIDE) {
-            const int down = (row & (step - 1)) / SIDE, across = (column & (step - 1)) / SIDE;
-            const int part = (down & 2) << 2 | (across & 2) << 1 | (down & 1) << 1 | (across & 1);
-            Sums *parts = parts_at(job, block, row / SIDE >> job->halved, column / SIDE >> job->halved);
-            double *out = block->total + row * job->stride + column;
-            prefetch((const char *)((uintptr_t)out + job->stride * sizeof *out), SIDE * sizeof *out);
-            move_row(job, parts[part][row % SIDE], least(SIDE, block->columns - column), out);
-        }
+/* A block's panels stay in the second-level cache, and the tiles of row `i` share the fetching of what follows them.
+   With each chain, tile `j` fetches half a chain's bytes from here on. */
+INLINE uintptr_t ahead_of(const Chain *left, const Chain *right, Size chains, Size i, Size j) {
+    const Size half_panels = 2 * (BLOCK_PANELS + i) + j % 2;
+    return (uintptr_t)(j < 2 ? left : right) + half_panels * chains * sizeof(Chain) / 2;
 }
 
 /* The left side is packed once, and the right a block at a time. Returns false if there is no memory for that. */
@@ -261,8 +214,7 @@ AVX2 static bool multiply_integers(const Product *job, Side left, Side right) {
             const Chain *own = left.chains + row / side * chains;
             double *total = job->total + row * job->stride + column;
             const Block block = {own, right.chains, least(side, left.count - row), some.count, parts, total};
-            multiply_block(job, &block);
-            move_to_total(job, &block);
+            job->kernel->add_block(job, &block);
         }
     }
     free(memory);

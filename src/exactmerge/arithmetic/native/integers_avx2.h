@@ -150,4 +150,67 @@ AVX2 static void multiply_avx2(const Chain *left, const Chain *right, Runs runs,
     }
 }
 
-static const Kernel AVX2_KERNEL = {1, describe_for_avx2, multiply_avx2};
+/* The sign with which each of the seven products goes into each quarter of the result. */
+static const int8_t RESULTS[7][4] = {
+    {1, 0, 0, 1}, {0, 0, 1, -1}, {0, 1, 0, 1}, {1, 0, 1, 0}, {-1, 1, 0, 0}, {0, 0, 0, 1}, {1, 0, 0, 0},
+};
+
+AVX2 INLINE void add_signed(Sums product, int sign, Sums out) {
+    for (int i = 0; i < SIDE; i++)
+        for (int j = 0; j < SIDE; j += 8) {
+            const __m256i term = _mm256_sign_epi32(LOAD(&product[i][j]), _mm256_set1_epi32(sign));
+            STORE(&out[i][j], _mm256_add_epi32(LOAD(&out[i][j]), term));
+        }
+}
+
+INLINE Sums *parts_at(const Product *job, const Block *block, Size row_panel, Size column_panel) {
+    return block->parts + ((row_panel * BLOCK_PANELS + column_panel) << 2 * job->halved);
+}
+
+AVX2 static void multiply_block(const Product *job, const Block *block) {
+    const Size step = SIDE << job->halved, chains = job->runs.chains;
+    for (Size number = 0; number < products_of(job); number++)
+        for (Size i = 0; i * step < block->rows; i++)
+            for (Size j = 0; j * step < block->columns; j++) {
+                const Chain *left = block->left + number * BLOCK_PANELS * chains;
+                const Chain *right = block->right + number * BLOCK_PANELS * chains;
+                Sums product;
+                multiply_avx2(left + i * chains, right + j * chains, job->runs, ahead_of(left, right, chains, i, j), product);
+                Sums *parts = parts_at(job, block, i, j);
+                for (int part = 0; part < 1 << 2 * job->halved; part++)
+                    if (RESULTS[number][part]) add_signed(product, RESULTS[number][part], parts[part]);
+            }
+}
+
+/* Takes one row of a tile, and leaves zeros. */
+AVX2 INLINE void move_row(const Product *job, uint32_t *sums, Size width, double *out) {
+    const __m256d scale = _mm256_set1_pd(job->scale);
+    Size j = 0;
+    for (; j + 4 <= width; j += 4) {
+        const __m256d product = _mm256_cvtepi32_pd(_mm_load_si128((const __m128i *)(sums + j)));
+        const __m256d before = job->keep ? _mm256_loadu_pd(out + j) : _mm256_setzero_pd();
+        _mm256_storeu_pd(out + j, _mm256_fmadd_pd(product, scale, before));
+    }
+    for (; j < width; j++) out[j] = __builtin_fma((int32_t)sums[j], job->scale, job->keep ? out[j] : 0);
+    for (j = 0; j < SIDE; j += 8) STORE(sums + j, _mm256_setzero_si256());
+}
+
+AVX2 static void move_to_total(const Product *job, const Block *block) {
+    const Size step = SIDE << job->halved;
+    for (Size row = 0; row < block->rows; row++)
+        for (Size column = 0; column < block->columns; column += SIDE) {
+            const int down = (row & (step - 1)) / SIDE, across = (column & (step - 1)) / SIDE;
+            const int part = (down & 2) << 2 | (across & 2) << 1 | (down & 1) << 1 | (across & 1);
+            Sums *parts = parts_at(job, block, row / SIDE >> job->halved, column / SIDE >> job->halved);
+            double *out = block->total + row * job->stride + column;
+            prefetch((const char *)((uintptr_t)out + job->stride * sizeof *out), SIDE * sizeof *out);
+            move_row(job, parts[part][row % SIDE], least(SIDE, block->columns - column), out);
+        }
+}
+
+static void add_block_avx2(const Product *job, const Block *block) {
+    multiply_block(job, block);
+    move_to_total(job, block);
+}
+
+static const Kernel AVX2_KERNEL = {1, describe_for_avx2, add_block_avx2};

@@ -250,6 +250,18 @@ INLINE void prefetch(const char *start, Size bytes) {
     for (Size offset = 0; offset < bytes; offset += 64) __builtin_prefetch(start + offset);
 }
 
+/* What a product fetches while it multiplies a tile: a share of the next panels, and the tile's place in the total. */
+typedef struct {
+    uintptr_t panels, total, row_bytes;
+} Ahead;
+
+/* Of PANEL_ROWS rows by PANEL_COLUMNS values, which span five lines. It takes one in each `turn`, since the processor
+   drops a burst of such requests. */
+INLINE void fetch_total(const Ahead *ahead, size_t turn) {
+    if (turn < 5 * PANEL_ROWS)
+        __builtin_prefetch((const void *)(ahead->total + turn % PANEL_ROWS * ahead->row_bytes + turn / PANEL_ROWS * 64));
+}
+
 INLINE double power_of(double value, double least_normal) {
     const double power = double_of(bits_of_double(value) & 0x7ffull << 52);
     return power < least_normal ? least_normal : power;

@@ -12,6 +12,15 @@ TARGET INLINE Floats OWN(accumulate)(Floats sum, Floats one, Floats other) {
 #endif
 }
 
+TARGET INLINE Doubles OWN(accumulate_wide)(Doubles sum, Doubles one, Doubles other) {
+#if LANES > 2
+    __asm__("vfmadd231pd %2, %1, %0" : "+v"(sum) : "v"(one), "v"(other));
+    return sum;
+#else
+    return WIDE_FMA(one, other, sum);
+#endif
+}
+
 /* Some rows of a tile by some vectors of its columns. Both counts are constants, so the sums stay in registers. */
 TARGET INLINE void OWN(block)(const float *left, const float *right, Size depth, float *tile, Size stride, const int rows,
                               const int vectors) {
@@ -73,24 +82,39 @@ TARGET INLINE void OWN(strip)(const Panels *panels, Size depth, Size row, Size f
     }
 }
 
-/* Like `tile`, for float64 panels. */
-TARGET INLINE void OWN(wide_tile)(const double *left, const double *right, Size depth, double tile[][PANEL_COLUMNS]) {
+typedef Doubles OWN(WideSums)[TILE_ROWS][2];
+
+TARGET INLINE void OWN(add_component)(OWN(WideSums) sums, const double *left, const double *right) {
+    const Doubles low = AT(Doubles, right), high = AT(Doubles, right + LANES);
+#pragma GCC unroll 8
+    for (int i = 0; i < TILE_ROWS; i++) {
+        const Doubles factor = left[i] - (Doubles){0};
+        sums[i][0] = OWN(accumulate_wide)(sums[i][0], factor, low);
+        sums[i][1] = OWN(accumulate_wide)(sums[i][1], factor, high);
+    }
+}
+
+/* Like `tile`, for float64 panels. `ahead` may be NULL. Otherwise a quarter of a left panel's bytes are fetched. */
+TARGET INLINE void OWN(wide_tile)(const double *left, const double *right, Size depth, double tile[][PANEL_COLUMNS],
+                                  const Ahead *ahead) {
     for (int row = 0; row < PANEL_ROWS; row += TILE_ROWS)
         for (int column = 0; column < PANEL_COLUMNS; column += 2 * LANES) {
-            Doubles sums[TILE_ROWS][2];
+            OWN(WideSums) sums;
+#pragma GCC unroll 8
             for (int i = 0; i < TILE_ROWS; i++) sums[i][0] = sums[i][1] = (Doubles){0};
+            size_t k = 0;
+            for (; k + 4 <= (size_t)depth; k += 4) {
+                if (ahead && !row && !column) fetch_total(ahead, k / 4);
+                if (ahead && !row && column == 2 * LANES) __builtin_prefetch((const void *)(ahead->panels + 16 * k), 0, 2);
 #pragma GCC unroll 4
-            for (Size k = 0; k < depth; k++) {
-                Doubles low = AT(Doubles, right + k * PANEL_COLUMNS + column);
-                Doubles high = AT(Doubles, right + k * PANEL_COLUMNS + column + LANES);
-                for (int i = 0; i < TILE_ROWS; i++) {
-                    Doubles factor = left[k * PANEL_ROWS + row + i] - (Doubles){0};
-                    sums[i][0] = WIDE_FMA(factor, low, sums[i][0]);
-                    sums[i][1] = WIDE_FMA(factor, high, sums[i][1]);
+                for (size_t own = k; own < k + 4; own++) {
+                    OWN(add_component)(sums, left + own * PANEL_ROWS + row, right + own * PANEL_COLUMNS + column);
                 }
             }
-            for (int i = 0; i < TILE_ROWS; i++)
-                for (int half = 0; half < 2; half++) AT(Doubles, &tile[row + i][column + half * LANES]) = sums[i][half];
+            for (; k < (size_t)depth; k++)
+                OWN(add_component)(sums, left + k * PANEL_ROWS + row, right + k * PANEL_COLUMNS + column);
+#pragma GCC unroll 16
+            for (int at = 0; at < 2 * TILE_ROWS; at++) AT(Doubles, &tile[row + at / 2][column + at % 2 * LANES]) = sums[at / 2][at % 2];
         }
 }
 
@@ -105,9 +129,9 @@ TARGET static void OWN(multiply)(const Panels *panels, Size depth, Size first_ro
             for (Size column = first; column < least(first + strip, columns); column += PANEL_COLUMNS) {
                 const Size rows = least(PANEL_ROWS, panels->rows - row), width = least(PANEL_COLUMNS, columns - column);
                 double *corner = total + row * columns + column;
-                for (Size i = 0; i < rows; i++)
-                    for (int j = 0; j < PANEL_COLUMNS; j += 8) __builtin_prefetch(corner + i * columns + j, 1);
-                OWN(wide_tile)(left + row * capacity, right + column * capacity, depth, tile);
+                const uintptr_t next_left = (uintptr_t)(left + (row + PANEL_ROWS) * capacity);
+                const Ahead ahead = {next_left + (column - first) / PANEL_COLUMNS * 16 * depth, (uintptr_t)corner, 8 * columns};
+                OWN(wide_tile)(left + row * capacity, right + column * capacity, depth, tile, &ahead);
                 for (Size i = 0; i < rows; i++) {
                     double *line = corner + i * columns;
                     for (Size j = 0; j < width; j++) line[j] = keep ? line[j] + tile[i][j] : tile[i][j];
@@ -152,7 +176,7 @@ TARGET static double OWN(add_product)(const Panels *factors, double *total, doub
                         __builtin_prefetch(total + corner + i * columns + j, 1);
                         if (plus) __builtin_prefetch((const AnyDouble *)plus + corner + i * columns + j);
                     }
-                OWN(wide_tile)(left + row * depth, right + column * depth, depth, tile);
+                OWN(wide_tile)(left + row * depth, right + column * depth, depth, tile, NULL);
                 for (Size i = 0; i < rows; i++) {
                     const AnyDouble *extra = plus ? (const AnyDouble *)plus + corner + i * columns : ZEROS;
                     squares += OWN(add_line)(total + corner + i * columns, tile[i], scale, extra, lift, width);

@@ -19,7 +19,7 @@ from exactmerge.arithmetic.panels import KINDS, aligned, empty_panels, in_panels
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.sums.differences import NEAR
 from exactmerge.arithmetic.sums.factored import Pair
-from exactmerge.arithmetic.sums.integers import Group, all_groups, fullest_group, is_worth_halving
+from exactmerge.arithmetic.sums.integers import Group, all_groups, fullest_group, is_worth_halving, is_worth_pairing
 from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 
 FLOAT_COMPONENTS = limits.RANK  # Any one site must fit.
@@ -168,24 +168,30 @@ class IntegerBatch(Batch):
             self.depth += counts.rank
 
     def products(self) -> list[Product]:
-        return [partial(self._tasks, group) for group in all_groups(self._exponents[: self.depth], self._may_halve())]
+        return self._products(all_groups(self._exponents[: self.depth], self._may_halve()))
 
     def products_for_room(self) -> list[Product]:
         if group := fullest_group(self._exponents[: self.depth], self._may_halve()):
             self._waiting = np.setdiff1d(np.arange(1, 1 + self.depth), group.order)
             if len(self._waiting) <= min(self.capacity // 2, self.capacity - limits.RANK):
-                return [partial(self._tasks, group)]
+                return self._products([group])
         self._waiting = self._waiting[:0]
         return self.products()
 
     def _may_halve(self) -> bool:
         return is_worth_halving(self._b[1:][: self.depth], self._a[1:][: self.depth])
 
-    def _tasks(self, group: Group, rows: range, total: Float64Matrix, keep: bool) -> list[Callable[[], None]]:
+    def _products(self, groups: Sequence[Group]) -> list[Product]:
+        in_pairs = is_worth_pairing(self._b[1:][: self.depth], self._a[1:][: self.depth])
+        return [partial(self._tasks, group, in_pairs) for group in groups]
+
+    def _tasks(
+        self, group: Group, in_pairs: bool, rows: range, total: Float64Matrix, keep: bool
+    ) -> list[Callable[[], None]]:
         def multiply(down: range, across: range) -> None:
             b = self._b, self._shape[0], rows.start + down.start, len(down)
             a = self._a, self._shape[1], across.start, len(across)
-            _integers.multiply(b, a, group, total[down.start : down.stop], keep)
+            _integers.multiply(b, a, group, total[down.start : down.stop], keep, in_pairs)
 
         parts = [even_parts(length, most, 2 * LINE) for length, most in zip(total.shape, INTEGER_TASK, strict=True)]
         return [partial(multiply, down, across) for down in parts[0] for across in parts[1]]

@@ -26,8 +26,16 @@ class Group(NamedTuple):
 
 def is_worth_halving(b: Array, a: Array) -> bool:
     """For these components. The sums are the same either way."""
-    if not _integers.can_halve() or max(b.shape[1], a.shape[1]) < HALVING_SIDE:
-        return False
+    return _integers.can_halve() and max(b.shape[1], a.shape[1]) >= HALVING_SIDE and _add_up_in_int8(b, a)
+
+
+def is_worth_pairing(b: Array, a: Array) -> bool:
+    """Likewise, for Winograd's inner product."""
+    return _integers.gains_by_pairs() and _add_up_in_int8(b, a)
+
+
+def _add_up_in_int8(b: Array, a: Array) -> bool:
+    """Whether nearly every sum of two counts does."""
     samples = (side[:, :: -(-side.shape[1] // SAMPLE) | 1].astype(np.float32) for side in (b, a))
     return all(np.vdot(sample, sample) <= sample.size * (1.05 * HALVING_SPREAD) ** 2 for sample in samples)
 
