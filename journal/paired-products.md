@@ -1,6 +1,6 @@
 # Products that keep more of a core busy
 
-The integer products are 16% quicker on Zen 5, and the float64 products 14%. Both give the same bytes as before.
+The integer products are 16% quicker on Zen 5, and the float64 products 14%. Both give the same bytes as before. The sums beside the integer products take half of their time.
 
 ## The problem
 
@@ -16,8 +16,11 @@ One thread of a busy VM. Old and new took turns in one process, on tasks of 1,02
 | Integers: a band goes from its registers into the total, whose lines it has fetched meanwhile | 786, 762, 760, 772 Gop/s | 856, 836, 820, 846 |
 | And half of the components are paired | | 891, 883, 842, 894 |
 | Float64: the same fetching, the next left panel's too, and sums that the compiler cannot copy around | 86, 87, 87, 88 GFLOPS | 100, 100, 99, 101 |
+| The linear sums and the probes with AVX-512, for all components of one place together | 0.57 to 0.75 ns a count | 0.32 to 0.36 |
 
 **Our first try at the fetching gained nothing.** It asked for all 40 lines of a band at once, and the band still waited for them for a tenth of its time. One line for each turn of the loop does not.
+
+The probes gained nothing from AVX-512 until each strip of them was copied. Their rows are a power of two apart, and did not begin on a cache line.
 
 ## Pairs
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic import _integers
+from exactmerge.arithmetic._kernels import PROBES
 from exactmerge.arithmetic.sums.integers import (
     MOST_WEIGHT,
     Group,
@@ -149,3 +150,23 @@ def test_only_small_counts_are_paired(monkeypatch):
 
     monkeypatch.setattr(_integers, "gains_by_pairs", lambda: True)
     assert pairs(21) and not pairs(26)
+
+
+@pytest.mark.parametrize("length", [1, 16, 37, 4200])
+@pytest.mark.parametrize("kernel", KERNELS)
+def test_the_linear_sums_count_every_component_once(kernel, length):
+    """All values are small integers, so float64 is exact in any order. The places have 0 to 50 components."""
+    _integers.use(kernel)
+    rng = np.random.default_rng(length)
+    places = rng.permutation(np.repeat(np.arange(8, dtype=np.int32), [50, 0, 1, 2, 3, 15, 16, 17]))
+    values = counts(rng.normal(0, 60, (len(places), length)))
+    shapes = (len(places),), (8, length), (PROBES, length), (len(places), PROBES)
+    weights, drift, probes, projections = (rng.integers(-9, 10, shape).astype(float) for shape in shapes)
+    moved = drift + (np.eye(8)[places].T * weights) @ values
+    for is_left, expected in (
+        (True, [moved, probes + projections.T @ values, projections]),
+        (False, [moved, probes, projections + values @ probes.T]),
+    ):
+        sums = [drift.copy(), probes.copy(), projections.copy()]
+        _integers.add_sums(values, length, places, weights, *sums, is_left)
+        assert all(map(np.array_equal, sums, expected))

@@ -12,6 +12,7 @@ static int kernel_in_use; /* 1 with AVX2, 2 with VNNI, and 3 with AMX */
 #include "native/integers_amx.h"
 #include "native/integers_avx2.h"
 #include "native/integers_linear.h"
+#include "native/integers_linear_avx512.h"
 #include "native/integers_vnni.h"
 
 #define MOST_RUNS 1024
@@ -107,7 +108,9 @@ static PyObject *add_sums(PyObject *self, PyObject *args) {
     rows.values = values->buf;
     const Linear job = {count, places->buf, weights->buf, drift->buf, probes->buf, projections->buf};
     Py_BEGIN_ALLOW_THREADS
-    is_left ? add_left(&rows, &job) : add_right(&rows, &job);
+    if (kernel_in_use > 1) add_in_bunches(&rows, &job, drift->len / 8 / rows.length, is_left);
+    else if (is_left) add_left(&rows, &job);
+    else add_right(&rows, &job);
     Py_END_ALLOW_THREADS
     return finish(buffers, 6, 1);
 }
