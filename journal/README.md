@@ -294,6 +294,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 
 - [The full size, on separate machines](full-size.md)
 - [Ten national layers on separate machines](national-slice.md)
+- [The brief's own size](brief-size.md)
 - [The round on clinic links, at full size](links.md)
 - [The cluster's share of the wait](cluster-wait.md)
 - [Rounds on one machine, release by release](one-machine.md)
