@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.bench.breakdown import Ends, breakdown
+from exactmerge.bench.breakdown import Ends, breakdown, lines
 from exactmerge.bench.checks import judge
 from exactmerge.bench.figures import FloorTimes, LinkTimes, floor_times, percentile, round_figures, whole_floor_s
 from exactmerge.bench.floors import Floors, Rates
@@ -152,13 +152,25 @@ def test_the_breakdown_says_when_sites_finished_what_they_did_and_why_the_last_w
         run.calls = [Call("upload", "done", start + 2, receipt_at), Call("download", "done", start + 45, start + 50)]
     version = replace(record.version, closed_at=start + 42, published_at=start + 45)
     ahead = [Ahead(site, 1000, None, start + 60 + site) for site in range(20)]
-    found = breakdown(replace(record, version=version, pulls=[], ahead=ahead))
+    found = breakdown(replace(record, version=version, pulls=[], ahead=ahead), PLAN)
     assert (found.ends["uploads"], found.ends["fetch ahead"]) == (Ends(12, 12, 42), Ends(69, 77, 79))
     assert found.requests_s == {"upload": (10, 40), "download": (5, 5)}
     assert list(found.site_shares.values()) == pytest.approx([0.04, 0.2, 0.06, 0.54, 0.06, 0.1, 0, 0])
     tail = found.tails["uploads"]
     assert tail.last == pytest.approx(tail.others | {"waiting for receipts": 30, "faults": 1})
     assert found.in_all.site_bytes == pytest.approx(found.on_the_clock.site_bytes + 1000)
+
+
+def test_the_breakdown_names_the_load_machine_whose_downloads_were_slowest(record):
+    runs, published_at = record.sites, record.version.published_at
+    loads = [replace(record.loads[0], sites=runs[member::6]) for member in range(6)]
+    for member, load in enumerate(loads):
+        for run in load.sites:
+            run.calls[-1] = Call("download", "done", published_at, published_at + (9 if member >= 4 else 5))
+    plan = replace(PLAN, parts=4, processes=2, pulls=1, pull_parts=(1,), pulls_alone=True)
+    found = breakdown(replace(record, loads=loads), plan)
+    assert found.downloads_s == {0: 5, 2: 5, 3: 9}
+    assert dict(lines(found))["downloads by load machine"].startswith("typically 5.00 s; part 3 9.00 s")
 
 
 def test_the_nodes_shares_end_when_nine_tenths_have_finished(record):
@@ -173,7 +185,7 @@ def test_the_nodes_shares_end_when_nine_tenths_have_finished(record):
     for number, run in enumerate(record.sites):
         run.calls = [replace(call, ended=start + (20 if number < 18 else 50)) for call in run.calls]
     timeline = {"samples": [reading(10, 10, 0)], "readings": {"downloads": reading(50, 10, 40)}}
-    found = breakdown(replace(record, before=reading(0, 0, 0).status, **timeline))
+    found = breakdown(replace(record, before=reading(0, 0, 0).status, **timeline), PLAN)
     assert found.nodes["uploads"].core_shares == pytest.approx({"computing": 0.5, "idle": 0.5})
 
 

@@ -2,11 +2,12 @@
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from statistics import fmean
+from statistics import fmean, median
 
 import numpy as np
 from msgspec import Struct
 
+from exactmerge.bench.plan import Plan
 from exactmerge.bench.ready import held_at, ready_at
 from exactmerge.bench.records import Reading, RoundRecord, SiteRun
 from exactmerge.bench.waiting import node_figures
@@ -51,6 +52,9 @@ class Work(Struct, frozen=True):
 class Breakdown(Struct, frozen=True):
     ends: dict[str, Ends]
     requests_s: dict[str, tuple[float, float]]  # by kind, the median and the 99th percentile
+    downloads_s: dict[
+        int, float
+    ]  # by the load machine's part, its sites' median time from the publish to the last byte
     site_shares: Amounts  # of the wait of the first 90% to be ready
     nodes: dict[str, NodeTime]  # by phase
     tails: dict[str, Tail]
@@ -124,7 +128,16 @@ def _work(record: RoundRecord, reading: Reading, with_ahead: bool) -> Work:
     )
 
 
-def breakdown(record: RoundRecord) -> Breakdown | None:
+def _downloads_by_part(record: RoundRecord, plan: Plan) -> dict[int, float]:
+    by_part: dict[int, list[float]] = {}
+    for member, load in enumerate(record.loads):
+        for run in load.sites:
+            part = plan.load_parts[member // plan.processes]
+            by_part.setdefault(part, []).append(held_at(run) - record.version.published_at)
+    return {part: percentile(all_s, 50) for part, all_s in by_part.items()}
+
+
+def breakdown(record: RoundRecord, plan: Plan) -> Breakdown | None:
     """None if a site did not get through the round."""
     sites, version, start = record.sites, record.version, record.started_at
     receipts, held = [run.done_at("upload") or math.inf for run in sites], list(map(held_at, sites))
@@ -176,7 +189,8 @@ def breakdown(record: RoundRecord) -> Breakdown | None:
     requests_s = {kind: (percentile(all_s, 50), percentile(all_s, 99)) for kind, all_s in lengths_s.items()}
     on_the_clock, last = _work(record, record.readings["downloads"], False), record.readings.get("rest")
     in_all = _work(record, last, True) if last else None
-    return Breakdown(ends, requests_s, _shares(_means(waits)), phases, tails, on_the_clock, in_all)
+    downloads_s = _downloads_by_part(record, plan)
+    return Breakdown(ends, requests_s, downloads_s, _shares(_means(waits)), phases, tails, on_the_clock, in_all)
 
 
 def _shares_text(shares: Mapping[str, float]) -> str:
@@ -196,6 +210,9 @@ def lines(one: Breakdown) -> Iterator[tuple[str, str]]:
         )
     for kind, (typical_s, slowest_s) in one.requests_s.items():
         yield f"one {kind}", f"typically {typical_s:.2f} s, the slowest 1% from {slowest_s:.2f} s"
+    if len(by_part := one.downloads_s) > 1:
+        slowest = (f"part {part} {by_part[part]:.2f} s" for part in sorted(by_part, key=lambda at: -by_part[at])[:3])
+        yield "downloads by load machine", f"typically {median(by_part.values()):.2f} s; {', '.join(slowest)}"
     yield "sites until 90% ready", _shares_text(one.site_shares)
     for phase, node in one.nodes.items():
         rates = map(size_text, (node.received_bytes_per_s, node.sent_bytes_per_s, node.written_bytes_per_s))

@@ -263,6 +263,6 @@ def round_figures(
         digest=results_digest(record.manifest),
         floor=floor,
         links=links,
-        breakdown=breakdown(record),
+        breakdown=breakdown(record, plan),
         checks=verdict,
     )
