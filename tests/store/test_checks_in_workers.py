@@ -18,6 +18,7 @@ from exactmerge.formats.manifest import Origin
 from exactmerge.formats.upload import Cover
 from exactmerge.server._batch import join
 from exactmerge.server.files import Files
+from exactmerge.server.gateway.upload import validation
 from exactmerge.server.gateway.upload.validation import Inspection, Run, check_runs
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk
@@ -107,6 +108,14 @@ async def test_a_worker_that_cannot_reach_the_heads_fails_no_upload(disk):
     copies, shared._path = await shared.copy(HEADS), "/proc/self/none"
     found = await outcome(disk, lambda matrices: shared.lend([copies[at] for at in matrices]), records())
     assert found == await outcome(disk, lambda matrices: Lent([HEADS[at] for at in matrices]), records())
+
+
+async def test_records_with_large_heads_are_judged_on_the_thread(disk, monkeypatch):
+    monkeypatch.setattr(validation, "WORKER_HEAD_BYTES", 1000)
+    shared = SharedHeads(1 << 20, at_once)
+    copies = await shared.copy(HEADS)
+    found = await outcome(disk, lambda matrices: shared.lend([copies[at] for at in matrices]), records())
+    assert found.rank == 6 and not disk._workers.cpu_s()
 
 
 def bytes_of(heads):

@@ -1,6 +1,6 @@
 """Judges an upload's records as they arrive. One that could not be merged would block its round for ever.
 
-A run of records is judged by a worker process, since each takes many short calls. See journal/checks-in-workers.md.
+Small records are judged by a worker process, since each takes many short calls. See journal/checks-in-workers.md.
 """
 
 import math
@@ -30,6 +30,9 @@ from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.shared_heads import Lent
 
 HeadsOf = Callable[[Sequence[int]], Awaitable[Lent]]  # these matrices, in the version that the upload started from
+
+# A worker maps each head anew. Beyond this size that costs more than the record's calls do on a thread.
+WORKER_HEAD_BYTES = 512 << 10
 
 
 def _is_rounded(record: Factors | upload.Coded) -> bool:
@@ -135,12 +138,17 @@ def _outcomes(runs: Sequence[Run]) -> list[Findings | _Failure | None]:
     return list(map(outcome, runs))
 
 
+def _suit_a_worker(heads: Sequence[Lent]) -> bool:
+    sizes = [head.b.nbytes + head.a.nbytes for lent in heads for head in lent]
+    return all(lent.mapped for lent in heads) and sum(sizes) <= WORKER_HEAD_BYTES * len(sizes)
+
+
 def check_runs(runs: Sequence[Run], disk: Disk) -> list[Findings | Exception | None]:
     """Blocks. Each run's findings, or its fault."""
     heads = [run.judge.heads for run in runs if run.judge]
     calls = sum(len(run.parts) for run in runs) + sum(len(lent.heads) for lent in heads)
     work, size = partial(_outcomes, runs), sum(len(run.data) for run in runs)
-    first = disk.in_short_calls(work, calls, size) if all(lent.mapped for lent in heads) else work()
+    first = disk.in_short_calls(work, calls, size) if _suit_a_worker(heads) else work()
     last = (_outcomes([run])[0] if one == _Failure(None) else one for run, one in zip(runs, first, strict=True))
     return [one.error if isinstance(one, _Failure) else one for one in last]
 
