@@ -1,6 +1,6 @@
 # Products that keep more of a core busy
 
-The integer products are 16% quicker on Zen 5, and the float64 products 14%. Both give the same bytes as before. The sums beside the integer products take half of their time.
+The integer products are 10% quicker on Zen 5, and the float64 products 14%. Both give the same bytes as before. The sums beside the integer products take half of their time.
 
 ## The problem
 
@@ -33,16 +33,28 @@ With VNNI, two of an AMD core's four vector units stand idle. A bare loop ran at
 | Two of three | 1.5 | 1.02 to 1.25 |
 | **Two of four**, which is a run | 1.33 | 1.07 to 1.25 |
 
-So pairs give Zen 5 only about 5% in the real kernel. Zen 4 takes twice as long for each vector instruction and no longer for the rest, so it should gain more. We could not time one.
-Intel's cores add in the units that multiply, so they are not given pairs.
+In the real kernel Zen 5 gained 5% with one thread busy, and lost 13% with four (`code/paired_rates.py`). Two threads share each core's front end, and pairs take more instructions.
+Zen 4 takes twice as long for each vector instruction and no longer for the rest, so only it is given pairs. Intel's cores add in the units that multiply.
 
 A pair's sums must fit 8 bits. Packing notes each component's peak in each band and panel, and one addition of two 64-bit words then shows whether a run is safe. The others are multiplied out.
 Counts with an RMS over 22 would take that way too often, and are not paired.
+
+## Pairs in float64
+
+At the brief's size with lossless uploads, the float64 products are nearly half of a Zen 4 node's CPU, and that kernel is at its multiplications' limit. Two of every three components are paired, where both sides of a matrix have 2,048 or more.
+
+Adding the two sides' values would drown the smaller, so a batch is first scaled by powers of two. With u = 2^-53, and C the sum of the components' norms:
+
+1. Each component's sides get norms within a factor of 2 of each other. Then `|L| |R|` is at most 1.25 C, in Frobenius norms.
+2. Each row of L and each column of R gets a norm from 1 to 2. An entry's products then add up to at most 2.25 times its row's norm times its column's, and its offsets to 1.25 times.
+3. They are summed in three chains, so a product meets at most 65 roundings, and an offset 34.
+
+So the error's norm is at most (2.25 x 65 + 1.25 x 34) x 1.25 u C = 236 u C, where the plain kernel's bound is 256 u C. On normal values it measured 4.1e-16 of the product, against 5.4e-16.
+Rows and columns of zeros stay zero. What is lost is a bound for each entry by its own terms, which no promise uses: the residual is rounded to one step for the whole tile.
 
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| Pairs in float64 | A bare loop gained up to a third. But the two sides' values would be added before they are multiplied, so the error would no longer be small in each entry, and an untouched row would not stay zero |
-| Strassen's method in float64 | The same, for an eighth |
+| Strassen's method in float64 | Computed: an eighth at most, and a batch of 256 is too shallow to pay for its further passes over the sum |
 | Clip the paired counts, and add what they lose afterwards | Computed: 4 to 7% of the time, where the check takes under 1% |

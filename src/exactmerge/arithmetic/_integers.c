@@ -8,6 +8,7 @@
 static int kernel_in_use; /* 1 with AVX2, 2 with VNNI, and 3 with AMX */
 
 #ifdef __x86_64__
+#include "native/adders.h"
 #include "native/integers.h"
 #include "native/integers_amx.h"
 #include "native/integers_avx2.h"
@@ -43,9 +44,8 @@ static int are_within(const Py_buffer *numbers, Size low, Size high) {
 /* With VNNI, the sums and the packing would take about as long as the product that they save. */
 static PyObject *can_halve(PyObject *self, PyObject *args) { return PyBool_FromLong(kernel_in_use == 1); }
 
-/* Intel's cores add vectors only in the units that multiply them. */
 static PyObject *gains_by_pairs(PyObject *self, PyObject *args) {
-    return PyBool_FromLong(kernel_in_use == 2 && __builtin_cpu_is("amd"));
+    return PyBool_FromLong(kernel_in_use == 2 && has_idle_adders());
 }
 
 static bool take_runs(Runs *runs, const Py_buffer *multipliers) {

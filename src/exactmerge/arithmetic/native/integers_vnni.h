@@ -3,7 +3,7 @@
    A run is four words. The runs' multipliers are powers of two and fall, so the sums are doubled on the way from each to
    the next, as in Horner's scheme.
 
-   AMD's cores have two units that multiply, and two more that only add. To use those, the first two words of a run can
+   Zen 4 has two units that multiply, and two more that only add. To use those, the first two words of a run can
    be *paired*, by Winograd's inner product. With l on the left and r on the right,
 
        l0 r0 + l1 r1  =  (l0 + r1 + 128) (l1 + r0)  -  (l0 + 128) l1  -  (r1 + 128) r0

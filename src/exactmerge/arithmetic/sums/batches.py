@@ -27,6 +27,7 @@ INTEGER_COMPONENTS = 3072  # A few hundred of them wait for the next product.
 LINE = 64  # rows that are multiplied together
 TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
 TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memory.
+PAIRING_SIDE = 2048  # Balancing a narrower matrix's float64 factors takes as long as their pairs would save.
 # A task packs its own rows and columns of the counts, in up to 9 MB. At this size that takes a twentieth of its time.
 INTEGER_TASK = (1024, 6144)
 
@@ -60,7 +61,7 @@ class Batch(ABC):
 
     @abstractmethod
     def products(self) -> list[Product]:
-        """Of all that is stacked. They must be made before anything more is."""
+        """Of all that is stacked. They must be made before anything more is. Ask only once, and not for `factors`."""
 
     def products_for_room(self) -> list[Product]:
         """Likewise, but some components may stay stacked. `clear` then leaves room for any site."""
@@ -103,11 +104,21 @@ class FloatBatch(Batch):
         _kernels.stack(jobs)
 
     def products(self) -> list[Product]:
-        def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
-            left = self._panels.left[rows.start // PANEL_ROWS : padded(rows.stop, PANEL_ROWS) // PANEL_ROWS]
-            _kernels.multiply(self._panels._replace(left=left, rows=len(rows)), self.depth, 0, len(rows), total, keep)
+        panels = self._panels
 
-        return _by_rows(multiply)
+        def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
+            _kernels.multiply(panels.of_rows(slice(rows.start, rows.stop)), self.depth, 0, len(rows), total, keep)
+
+        def multiply_in_pairs(rows: range, total: Float64Matrix, keep: bool) -> None:
+            own = panels.of_rows(slice(rows.start, rows.stop))
+            terms = of_rows[rows.start // PANEL_ROWS :][: len(own.left)], of_columns
+            _kernels.multiply_in_pairs(own, self.depth, *terms, total, keep)
+
+        if min(panels.rows, panels.columns) < PAIRING_SIDE or not _kernels.gains_by_pairs():
+            return _by_rows(multiply)
+        of_rows, of_columns = (np.empty((len(side), 2 * side.shape[2])) for side in (panels.left, panels.right))
+        _kernels.balance(panels, self.depth, of_rows, of_columns)
+        return _by_rows(multiply_in_pairs)
 
     def factors(self, scale: float) -> Pair:
         left, right = (side[:, : self.depth].transpose(0, 2, 1).copy() for side in self._panels[:2])
