@@ -1180,6 +1180,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The clients' record closes a round that was discarded](record-closes-a-discarded-round.md)
 - [Rollbacks outran the checker's record](rollbacks-outran-the-record.md)
 - [The simulator read the real clock](simulator-read-the-real-clock.md)
+- [The simulator ran a real thread, so a seed did not repeat](simulator-ran-a-real-thread.md)
 - [The independent check called the last round's uploads lost](stuck-run-calls-uploads-lost.md)
 - [The test of a worker's memory depended on the tests before it](worker-memory-test-depends-on-order.md)
 - [A pull failed while the nodes had no room to make a syndrome](waiting-for-a-syndrome.md)

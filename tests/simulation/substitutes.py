@@ -8,8 +8,9 @@ import random
 import shutil
 import socket
 import sys
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from types import SimpleNamespace
 
 import aiohttp
@@ -17,7 +18,7 @@ from aiohttp.http_writer import StreamWriter
 from greenlet import getcurrent
 from msgspec.structs import replace
 
-from exactmerge import limits
+from exactmerge import limits, machine
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.client import blas, files
@@ -35,6 +36,7 @@ from tests.simulation.network import Connector, Network, Socket
 from tests.simulation.world import EPOCH_S, World
 
 CORE_FLOPS = 220e9
+SITE_CORES, SITE_MEMORY_BYTES = 4, 64 << 30
 MERGE_SHARE = 0.75  # of a core's large product, which a merge reaches
 DECODE_S_PER_VALUE, CHECK_S_PER_VALUE = 4e-9, 2e-9  # of an upload's floats
 # The rest was timed in a full-size round, on nodes whose four cores gave 484 GFLOPS.
@@ -72,6 +74,11 @@ def substitute(world: World, network: Network) -> None:
     Ahead._is_ours = lambda _: getcurrent() is not world.hub  # Loops have no thread of their own here.
     files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
     ThreadPoolExecutor.map = Threads.map = Cores.spread = staticmethod(map)
+    Threads.submit = staticmethod(_run_at_once)
+    files.freed_afterwards = lambda _: contextlib.nullcontext()
+    threading.Thread.start = _no_threads
+    machine.cores = lambda: SITE_CORES  # They set how many jobs a client begins at once.
+    machine.memory_limit = machine.spare_memory = lambda: SITE_MEMORY_BYTES
     blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.
     os.fsync = lambda _: None
     shutil.disk_usage = lambda _: SimpleNamespace(free=1 << 40)
@@ -89,6 +96,19 @@ def substitute(world: World, network: Network) -> None:
 
 def _no_sockets(*_: object) -> None:
     raise RuntimeError("the simulation tried to use a real socket")
+
+
+def _no_threads(thread: threading.Thread) -> None:
+    raise RuntimeError(f"the simulation tried to start the real thread {thread.name}, whose end no seed fixes")
+
+
+def _run_at_once(job, /, *args: object, **options: object) -> Future:
+    future = Future()
+    try:
+        future.set_result(job(*args, **options))
+    except Exception as error:
+        future.set_exception(error)
+    return future
 
 
 def _charge_for_arithmetic(world: World) -> None:
@@ -125,9 +145,9 @@ def _charge_for_arithmetic(world: World) -> None:
 
     def wall_flops() -> float:
         """Checks and sums are nicer than its thread, so it gets a whole core."""
-        machine, operations = world.running.machine, 2 * stopwatch.SIDE**3
-        flops = CORE_FLOPS * machine.hardware.speed
-        machine.computed_s += operations / CORE_FLOPS
+        own, operations = world.running.machine, 2 * stopwatch.SIDE**3
+        flops = CORE_FLOPS * own.hardware.speed
+        own.computed_s += operations / CORE_FLOPS
         world.sleep(operations / flops)
         return flops
 

@@ -12,6 +12,9 @@ from tests.drivers.folded import CUT, SHAPES, USUAL
 from tests.simulation.common.folds import federation, with_workers
 from tests.simulation.runner import simulate
 
+BOTH = {"lost", "given up"}
+MOST_ROUNDS = 30  # to meet both. Any change to the nodes changes which round does.
+
 
 def with_rivals(cluster, rounds):
     """A node dawdles over its head, so that another repeats its work. No two heads agree, and some are given up."""
@@ -38,7 +41,9 @@ def with_rivals(cluster, rounds):
         await record(finisher, shard, totals, made)
 
     deferring.signed, results.finish_tile, Finisher._record_deferred = unlike_others, giving_up, dawdling
-    for _ in range(rounds):
+    for done in range(MOST_ROUNDS):
+        if done >= rounds and seen == BOTH:
+            break
         model.round(rng.choice([USUAL / 10, USUAL, 10 * USUAL, 30 * USUAL]))
         model.start()
         model.check_export()
@@ -47,4 +52,4 @@ def with_rivals(cluster, rounds):
 
 def test_rounds_stay_exact_when_a_workers_head_loses_or_is_given_up():
     (errors, seen), _ = simulate(with_workers, with_rivals, 6)
-    assert (errors, seen) == ([], {"lost", "given up"})
+    assert (errors, seen) == ([], BOTH)
