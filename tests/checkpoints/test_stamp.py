@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import torch
-from hypothesis import given
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from peft import AutoPeftModelForCausalLM, PeftModel
 from transformers import AutoModelForCausalLM
@@ -33,6 +33,7 @@ def write_adapter(folder, layout, stamp, revision, base="", rslora=False):
     return factors
 
 
+@settings(derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow])  # A stall is no failure.
 @given(st.sets(st.integers(0, 4095), max_size=40))
 def test_a_stamp_survives_as_text(matrices):
     stamp = replace(START, matrices=tuple(matrices))

@@ -8,8 +8,9 @@ from http.client import HTTPResponse
 import pytest
 
 from exactmerge.flow.files import LEAST_FILES, FilePlan
+from exactmerge.rounds.review.obstacles import MIN_SITES
 from tests.client.federation import Federation
-from tests.ops.tools import connect, head
+from tests.ops.tools import connect, head, request
 
 FILES = FilePlan(LEAST_FILES)
 
@@ -21,6 +22,8 @@ def test_a_site_past_the_places_of_a_node_needs_no_new_handshake_to_hear_the_new
     subprocess.run([*command, "--dir", tmp_path / "cluster"], check=True, capture_output=True)
     federation = Federation(cluster := start_cluster(tmp_path / "cluster"), tmp_path, width=16)
     tokens = federation.admin.add_sites(federation.model, [f"s{number}" for number in range(FILES.waits + 24)])
+    for token in list(tokens.values())[:MIN_SITES]:  # Or early polls would wait for the ledger, and the last pass them.
+        request(cluster.url, "GET", "/v1/me", token, ca=cluster.ca)
     with ExitStack() as links:
         for token in tokens.values():
             last = links.enter_context(connect(cluster.url, cluster.ca))
