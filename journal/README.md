@@ -87,6 +87,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Dealing shards](dealing.md)
 - [Not waiting for the slowest node](covering.md) (superseded)
 - [One rule for slow mergers](repeating.md)
+- [The last sums and results](last-results.md)
 - [A node that is slowed to a tenth](slow-nodes.md)
 - [Finishing small matrices in worker processes](finishing.md)
 - [Finishing a tile by strips, and quicker coders](finishing-by-strips.md)

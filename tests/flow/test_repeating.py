@@ -1,6 +1,6 @@
 import pytest
 
-from exactmerge.flow.speculation import Other, Pace, Progress
+from exactmerge.flow.speculation import Effort, Other, Pace, Progress
 
 
 def pace_of(own_lag=10, repeated=200):
@@ -46,7 +46,7 @@ def test_the_furthest_behind_comes_first_and_a_slow_finish_counts_too():
 @pytest.mark.parametrize(("busy_s", "count"), [(1, 8), (20, 4), (40, 2), (100, 0)])
 def test_a_node_repeats_no_more_than_it_could_have_summed_meanwhile(busy_s, count):
     pace = done_at(21)
-    pace.learn(busy_s, 16)
+    pace.learn(Effort(200, busy_s), 16)
     assert len(pace.to_repeat(22, [Other(shard, 100, 0, 0) for shard in range(8)])) == count
 
 
@@ -69,3 +69,39 @@ def test_looks_grow_rare_in_a_quiet_round_until_something_moves():
     assert (pace.rest_s(21), pace.rest_s(450)) == (0, 100)
     pace.note(460, Progress(200, False, 190, 200, False))
     assert pace.rest_s(460) == 0
+
+
+def with_an_effort():
+    """Its first hundred uploads took 1 s, and the second 4 s."""
+    pace = pace_of(own_lag=0)
+    for effort in (Effort(100, 1.0), Effort(200, 5.0)):
+        pace.learn(effort, 4)
+    return pace
+
+
+@pytest.mark.parametrize(
+    ("efforts", "were_slow", "overruns_s"),
+    [
+        ({"a": (200, 9.0)}, "", {}),
+        ({"a": (200, 15.0)}, "", {"a": 10.0}),
+        ({"a": (100, 4.0)}, "", {"a": 3.0}),  # against the same uploads
+        ({"a": (100, 2.5)}, "", {}),  # too little to matter
+        ({"a": (400, 15.0)}, "", {}),  # It is further.
+        ({"a": (0, 0.0)}, "", {}),
+        ({"a": (200, 9.0), "b": (200, 7.0), "c": (200, 5.0)}, "ab", {"a": 4.0}),  # until it is well again
+        ({"a": (200, 15.0), "b": (200, 15.0), "c": (200, 40.0)}, "", {"c": 25.0}),  # This node is the quick one.
+    ],
+)
+def test_a_node_is_slow_if_the_same_uploads_took_it_far_longer_than_is_usual(efforts, were_slow, overruns_s):
+    efforts = {node: Effort(*effort) for node, effort in efforts.items()}
+    assert with_an_effort().overruns_s(efforts, were_slow) == pytest.approx(overruns_s)
+
+
+def test_a_node_that_has_summed_nothing_calls_no_other_slow():
+    assert Pace().overruns_s({"a": Effort(200, 100.0)}, ()) == {}
+
+
+def test_the_sums_of_a_slow_node_are_repeated_and_kept_although_it_keeps_up():
+    pace = with_an_effort()
+    assert pace.to_repeat(20, [Other(1, 200, 0, 0), Other(2, 200, 0, 0, overrun_s=10.0)]) == [2]
+    assert not pace.has_caught_up(20, 200, is_slow=True)

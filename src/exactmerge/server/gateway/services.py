@@ -13,6 +13,7 @@ from aiohttp import web
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import HUNG_FOR_GOOD_S, NODES_TRIED, RETURN_S
+from exactmerge.flow.speculation import Effort
 from exactmerge.formats.api import Usage
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import SiteName
@@ -73,6 +74,7 @@ class Services:
     forms: Budget  # of memory, for making uploads of forms
     heads: Heads
     summed: Callable[[str, int], dict[int, int]]  # uploads by shard, for a model and a round
+    effort: Callable[[str, int], Effort]  # likewise
     workers: Workers
     reporter: Reporter
     stopping: bool = False

@@ -15,7 +15,7 @@ from exactmerge.formats.manifest import Manifest
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import folding
 from exactmerge.rounds.cluster import placement
-from exactmerge.rounds.cluster.shard_assignment import Assigner, NodeShards
+from exactmerge.rounds.cluster.shard_assignment import NO_SHARDS, Assigner, NodeShards
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import Fold, Recorded
 from exactmerge.rounds.state.view import Model
@@ -53,6 +53,8 @@ class Folder:
         sending_s = published.download_bytes * published.sites / nodes / SENT_BYTES_PER_S
         self._due_at = host.now() + min(DEADLINE_S, FOLD_DEADLINE_S + sending_s)
         self._urgent_due_at = host.now() + FOLD_DEADLINE_S
+        self._had_room = False  # so that it need not wait for that
+        self._aside_since: dict[str, float] = {}  # of the nodes that are live and not fit
         self._moved_at: dict[str, tuple[int, float]] = {}  # by node: how many shards it has left, and since when
 
     @property
@@ -85,27 +87,30 @@ class Folder:
         model, number = self._model, self._version.manifest.version
         if any((job.name, job.round.number) == (self._name, number) for job in self._tools.summing):
             return False
-        if model.accepted or not model.round.open or self._store.health.has_room():
+        if model.accepted or not model.round.open:
             self._due_at = 0.0
         elif self._tools.catalog.urgent_folds.get(self._name) == self._version.digest:
             self._due_at = min(self._due_at, self._urgent_due_at)
-        return host.now() >= self._due_at
+        self._had_room = self._had_room or self._store.health.has_room()
+        return self._had_room or host.now() >= self._due_at
 
     def _arrange(self) -> None:
         tools, view = self._tools, self._mirror.view
-        missing = folding.missing(view, self._model)
+        missing, is_degraded = folding.missing(view, self._model), self._store.health.is_degraded()
+        self._aside_since = {node: self._aside_since.get(node, host.now()) for node in view.live - view.fit}
         for shard in self._model.folds.keys() - missing.keys():
             tools.kept_sums.drop((self._name, shard))
         for job, task in list(self._jobs.items()):
             self._has_given_way |= job.work.has_given_way
-            job.shards.intersection_update(() if self._store.health.is_degraded() else missing)
+            job.shards.intersection_update(() if is_degraded and not job.has_sums else missing)
             if task.done() or not job.shards:
                 task.cancel()
                 del self._jobs[job]
-        if self._store.health.is_degraded() or not self._may_begin():
+        if not self._may_begin():
             self._moved_at.clear()
             return
-        fresh = self._share(missing, self._assigner.shards_in(view)).difference(*(job.shards for job in self._jobs))
+        assigned = NO_SHARDS if is_degraded else self._assigner.shards_in(view)
+        fresh = self._share(missing, assigned).difference(*(job.shards for job in self._jobs))
         summed = {shard for shard in fresh if self._has_sums(shard)}
         if summed or any(job.has_sums for job in self._jobs):  # New sums would take the memory of the kept ones.
             fresh = summed
@@ -118,22 +123,27 @@ class Folder:
     def _has_sums(self, shard: int) -> bool:
         return self._tools.kept_sums.get((self._name, shard), self._version.sums_label) is not None
 
+    def _is_waited_for(self, node: str) -> bool:
+        """A node that joins again or steps aside still has its sums, which take all the uploads to make."""
+        away_s = RETURN_S if self._model.round.open else BLIP_S
+        if node in self._aside_since:
+            return host.now() < self._aside_since[node] + away_s
+        return node in self._mirror.view.fit or self._mirror.just_left([node], away_s)
+
     def _share(self, missing: Mapping[int, str], assigned: NodeShards) -> set[int]:
         """A shard is for the node that summed it, or else for its owner. An idle node repeats any that stand still."""
-        now, fit = host.now(), self._mirror.view.fit
+        now = host.now()
         own = {shard for shard, node in missing.items() if node == self._node and self._has_sums(shard)}
         if not assigned.seats:
             return own
-        # A node that joins again still has its sums, which another would need all the uploads to make.
-        away_s = RETURN_S if self._model.round.open else BLIP_S
-        present = {node for node in set(missing.values()) if node in fit or self._mirror.just_left([node], away_s)}
+        present = set(filter(self._is_waited_for, set(missing.values())))
         folders = {shard: node if node in present else assigned.owners[shard] for shard, node in missing.items()}
         own.update(shard for shard, node in folders.items() if node == self._node)
         is_stuck = bool(folding.unreachable_inputs(self._mirror.view, self._model))  # No other node would get further.
         for node, left in Counter(folders.values()).items():
             if is_stuck or self._moved_at.get(node, (0, now))[0] != left:
                 self._moved_at[node] = left, now
-        if own or self._jobs:
+        if own or self._jobs or now < self._due_at + NEXT_IN_LINE_S:  # Until then a node may be serving downloads.
             return own
         patience_s = FOLD_QUIET_S if self._model.round.open else NEXT_IN_LINE_S
 

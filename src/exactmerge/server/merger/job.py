@@ -69,7 +69,7 @@ class Job:
         """About how much of the accepted uploads this job has still to add."""
         view = self._mirror.view
         model = view.models.get(self.name)
-        if model is None or model.round.number != self.round.number:
+        if model is None or model.round.number != self.round.number or self._rests():
             return 0
         done, most = len(self.summed), max(FEWEST_SAMPLES, SAMPLES // max(1, len(self._tools.summing)))
         sizes = [self._shares.bytes_of(view, model, receipt) for receipt in model.counted[done : done + most]]
@@ -110,6 +110,10 @@ class Job:
                 is_dense = True
         finally:
             reading.cancel()
+
+    def _rests(self) -> bool:
+        """A degraded node's link and cores are left to what only it can do, until a round waits for the sums."""
+        return self._model.round.open and self._store.health.is_degraded()
 
     def _has_work(self) -> bool:
         return not self._model.round.open or bool(self._model.accepted)
@@ -204,6 +208,7 @@ class Job:
                 await sums.add_wave(wave, tools.summers, self.name)
                 self.busy_s += host.now() - began
                 self.summed += [item.receipt for item in wave]
+                await self._mirror.signals(self.name).milestone.until(lambda: not self._rests(), None)
         self._store.meters.note_end("sum")
         sums.keep(self.shards)
         return sums.close(sum(receipt.examples for receipt in self.summed))

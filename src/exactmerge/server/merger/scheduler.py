@@ -104,9 +104,7 @@ class Scheduler:
         self._arrange()
         model, lookout, signals = self._model, self._lookout, self._mirror.signals(self._name)
         lookout.pace.note(host.now(), self._progress(model))
-        lookout.pace.learn(
-            max((job.busy_s for job in self._jobs if not job.is_repeat), default=0), len(self._assigned.own)
-        )
+        lookout.learn(self._tools.effort(self._name, model.round.number))
         if self._assigned.seats < 2 or (model.round.open and not self._repeated() and lookout.all_are_level(model)):
             await signals.changed.wait(None)
         elif placement.unreachable_inputs(self._mirror.view, model):  # No other node would get further.
@@ -135,7 +133,8 @@ class Scheduler:
 
     def _arrange(self, behind: Sequence[int] = (), caught_up: Collection[int] = ()) -> None:
         tools, view, model = self._tools, self._mirror.view, self._model
-        assigned = self._assigned = NO_SHARDS if tools.store.health.is_degraded() else self._assigner.shards_in(view)
+        is_degraded = tools.store.health.is_degraded()
+        assigned = self._assigned = NO_SHARDS if is_degraded else self._assigner.shards_in(view)
         if not _same_work(self._lookout.round, model.round):
             self._lookout = Lookout(tools.store, model, self._layout)
             self._keep(set())
@@ -144,6 +143,10 @@ class Scheduler:
                 tools.kept.forget(self._name, but_for=model.version)
                 tools.kept_sums.forget(self._name)
         self._lookout.take(assigned)
+        if is_degraded:  # Its sums rest. It may be back before the close, or finish before others have made them again.
+            return self._keep(
+                gaps.missing(view, model, {shard for job in self._jobs if job.summed for shard in job.shards})
+            )
         own = gaps.missing(view, model, assigned.own)
         behind = self._with_first_tiles(behind)
         repeats = [*self._repeated(), *behind] if not model.round.open or (assigned.seats and model.accepted) else []

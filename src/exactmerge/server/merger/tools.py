@@ -12,6 +12,7 @@ from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, sent_bytes
 from exactmerge.flow.queueing import Urgency
+from exactmerge.flow.speculation import Effort
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
@@ -41,6 +42,8 @@ class Summing(Protocol):
     round: Round
     shards: set[int]
     summed: list[Receipt]
+    busy_s: float
+    is_repeat: bool
 
     def backlog_bytes(self) -> float: ...
 
@@ -98,8 +101,12 @@ class Tools:
 
     def summed(self, name: str, number: int) -> dict[int, int]:
         """For each shard that this node works on, how many of that round's uploads it has added."""
-        summed: dict[int, int] = {}
-        for job in self.summing:
-            if (job.name, job.round.number) == (name, number):
-                summed |= dict.fromkeys(job.shards, len(job.summed))
-        return summed
+        return {shard: len(job.summed) for job in self._jobs_of(name, number) for shard in job.shards}
+
+    def effort(self, name: str, number: int) -> Effort:
+        """Of the job that has taken longest. The others share the cores with it."""
+        own = (Effort(len(job.summed), job.busy_s) for job in self._jobs_of(name, number) if not job.is_repeat)
+        return max(own, key=lambda effort: effort.busy_s, default=Effort(0, 0.0))
+
+    def _jobs_of(self, name: str, number: int) -> list[Summing]:
+        return [job for job in self.summing if (job.name, job.round.number) == (name, number)]

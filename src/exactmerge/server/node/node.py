@@ -103,6 +103,7 @@ class Node:
             forms=Budget(memory.forms, "forms"),
             heads=self._tools.heads,
             summed=self._tools.summed,
+            effort=self._tools.effort,
             workers=host.workers,
             reporter=Reporter(mirror, host.threads(1, "report", 0)),
         )

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.constants import PROBE_BYTES, SMALL_UPLOAD_BYTES
+from exactmerge.flow.speculation import Effort
 from exactmerge.formats.api import Running, Usage
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import Header
@@ -230,6 +231,12 @@ async def running(call: Call) -> Running:
 async def summed(call: Call) -> dict[int, int]:
     """For each shard that this node works on, how many of a round's uploads it has added."""
     return call.services.summed(call.path("name"), call.number("round"))
+
+
+@routes.add("GET", "/peer/effort/{name}/{round}", Access.PEER)
+async def effort(call: Call) -> Effort:
+    """How many of a round's uploads this node has added to its own shards, and how long that took."""
+    return call.services.effort(call.path("name"), call.number("round"))
 
 
 @routes.add("GET", "/peer/age/{name}", Access.PEER)
