@@ -22,6 +22,9 @@ class Node:
     def note_trouble(self, model_id, number, cause):
         """Nobody asks for a status."""
 
+    def is_degraded(self):
+        return False
+
     def signals(self, model):
         return Signals()
 
