@@ -61,15 +61,16 @@ def write_reserved(path: Path, content: bytes) -> None:
     with suppress(FileNotFoundError):
         leaving.replace(spare)
     sync(path.parent)
-    _overwrite(spare, b"", room)
+    _overwrite(spare, b"", room, is_read=False)
 
 
-def _overwrite(path: Path, content: bytes, room: int) -> None:
-    """In place. The file then has `room` bytes, or as many as the disk allows."""
+def _overwrite(path: Path, content: bytes, room: int, is_read: bool = True) -> None:
+    """In place. The file then has `room` bytes, or as many as the disk allows. Unless it `is_read`, only they last."""
     with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
         size = os.fstat(file.fileno()).st_size
         file.write(content.ljust(min(size, room)))
         file.truncate()
         with suppress(OSError):
             os.write(file.fileno(), b" " * (room - file.tell()))
-        os.fsync(file.fileno())
+        if is_read or size < room:
+            os.fsync(file.fileno())

@@ -1,10 +1,14 @@
 """Disks that are slow, and sound."""
 
 import time
+from dataclasses import replace
 
 from exactmerge.server.node.node import WAITING_THREADS
 from tests.simulation.common.disks import create
 from tests.simulation.runner import simulate
+from tests.simulation.timing import RUSH, Federation
+
+SITES, UPLOAD_BYTES = 40, 3.5e6
 
 
 def syncs_take_every_thread(cluster):
@@ -21,3 +25,26 @@ def syncs_take_every_thread(cluster):
 
 def test_a_node_does_not_take_a_queue_of_syncs_for_a_disk_that_hangs():
     assert simulate(syncs_take_every_thread) == {"up"}
+
+
+def rush(cluster):
+    """Returns the copies of an upload that are written by the close."""
+    nodes, written = cluster.add_nodes(4), []
+    federation = Federation(cluster, SITES, 2, RUSH, [64])
+
+    def slow_down():
+        for node in nodes:
+            node.disk.lane.bytes = 0
+            node.machine.hardware = replace(node.machine.hardware, disk=2 * SITES * UPLOAD_BYTES / len(nodes) / 30)
+
+    def speed_up():
+        written.append(sum(node.disk.lane.bytes for node in nodes))
+        for node in nodes:
+            node.slow_down()
+
+    upload_bytes = federation.round(at_start=slow_down, at_close=speed_up, rest_s=3).upload_bytes
+    return written[0] / SITES / upload_bytes
+
+
+def test_a_rush_that_the_disks_need_30_s_for_is_not_written_again():
+    assert 1.9 < simulate(rush, scale=256) < 2.3

@@ -42,10 +42,21 @@ def judge(step_s: float, silent_s: float, others_s: Collection[float], is_live: 
     return Verdict.LATE if step_s > HEDGE_S and step_s > patience_s(others_s) else Verdict.ON_TIME
 
 
-def judge_syncing(verdict: Verdict, silent_s: float, is_live: bool) -> Verdict:
-    """For a copy that has been sent in full. To wait for it takes nothing from the link."""
-    is_overdue = verdict in (Verdict.FAILING, Verdict.LOST) and is_live and silent_s <= LONGEST_SYNCS_S
-    return Verdict.OVERDUE if is_overdue else verdict
+def judge_syncing(
+    step_s: float, silent_s: float, others_s: Collection[float], own_s: float, is_live: bool, is_degraded: bool
+) -> Verdict:
+    """The same for a copy that has been sent in full. To wait for it takes nothing from the link.
+
+    While other disks are as slow, a twin would only give them more to write. The sender's own shows that first:
+    `own_s` is the most that its usual sync has taken meanwhile.
+    """
+    if not is_live or silent_s > LONGEST_SYNCS_S:
+        return judge(step_s, silent_s, others_s, is_live, is_degraded)
+    if is_degraded:
+        return Verdict.OVERDUE
+    if step_s <= max(patience_s(others_s), HEDGE_TIMES * own_s):
+        return Verdict.ON_TIME
+    return Verdict.OVERDUE if silent_s > SILENCE_S else Verdict.LATE
 
 
 class Move(Enum):

@@ -383,11 +383,16 @@ class Disk:
         return host.now() < self._tight_until or self.is_full
 
     @property
-    def is_behind(self) -> bool:
-        """With the copies that somebody waits for. Few bytes arrive then, which must not pass for an idle node."""
-        return (self.needed.delays.median_s(host.now()) or 0.0) > TICK_S
+    def sync_s(self) -> float:
+        """Of the usual copy that somebody waits for, just now."""
+        return self.needed.delays.median_s(host.now()) or 0.0
 
-    async def wait_for(self, work: Callable[[], T]) -> T:
+    @property
+    def is_behind(self) -> bool:
+        """Few bytes arrive then, which must not pass for an idle node."""
+        return self.sync_s > TICK_S
+
+    async def wait_for(self, work: Callable[[], T], crew: Crew | None = None) -> T:
         """For work that mostly waits. It may take or free room, which is measured afterwards."""
 
         def measured() -> T:
@@ -396,7 +401,7 @@ class Disk:
             finally:
                 self._measure_room()
 
-        return await self.run(functools.partial(self._watched, measured), self.waiters.run)
+        return await self.run(functools.partial(self._watched, measured), (crew or self.waiters).run)
 
     @property
     def used_bytes(self) -> int:

@@ -67,6 +67,11 @@ class Health:
     def queueing_s(self) -> float:
         return self._probes.queueing_s(host.now())
 
+    @property
+    def waits_for_disk(self) -> bool:
+        """The page cache takes any number of uploads at once, which must not pass for room."""
+        return self._disk.is_behind
+
     def learn_intake(self, bytes_per_s: float | None) -> None:
         self._capacity.learn_intake(host.now(), bytes_per_s)
 

@@ -1,6 +1,7 @@
 """Times a transfer in steps, counting only the time for which the peer keeps it waiting."""
 
 from collections import deque
+from collections.abc import Callable
 from typing import Literal
 
 from exactmerge.flow import hedging
@@ -16,11 +17,12 @@ class Transfer:
     def __init__(self, node: str, kind: StepKind, steps: Steps) -> None:
         self.node, self._kind, self._steps = node, kind, steps
         self._waiting_since: float | None = host.now()
-        self._waited_s = self._last_step_s = 0.0
+        self._waited_s = self._last_step_s = self._own_s = 0.0
         self._bytes = 0
         self.size: int | None = None  # of a read, once its answer has begun
         self.is_on_the_wire = False  # of a read: cancelling it now would cost its connection
         self.is_abandoned = False
+        self.own_sync_s: Callable[[], float] = float  # of a copy: what a sync takes on this node just now
 
     @property
     def is_worth_ending(self) -> bool:
@@ -52,6 +54,8 @@ class Transfer:
         others_s = (
             [seconds for node, seconds in self._steps[self._kind] if node != self.node] if step_s > HEDGE_S else []
         )
-        is_live = self.node in view.live
-        verdict = hedging.judge(step_s, silent_s, others_s, is_live, view.is_degraded(self.node))
-        return hedging.judge_syncing(verdict, silent_s, is_live) if self._kind == "sync" else verdict
+        is_live, is_degraded = self.node in view.live, view.is_degraded(self.node)
+        if self._kind == "sync":
+            self._own_s = max(self._own_s, self.own_sync_s() if step_s > HEDGE_S else 0.0)
+            return hedging.judge_syncing(step_s, silent_s, others_s, self._own_s, is_live, is_degraded)
+        return hedging.judge(step_s, silent_s, others_s, is_live, is_degraded)

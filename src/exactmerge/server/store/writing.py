@@ -161,6 +161,7 @@ class Writer:
                     yield (step := memoryview(chunk)[offset : offset + SEND_BYTES])
                     transfer.moved(len(step))
                     self._meters.sent.bytes += len(step)
+            transfer.own_sync_s = lambda: self._disk.sync_s
             transfer.end_step(then="sync")
             transfer.wait()
 

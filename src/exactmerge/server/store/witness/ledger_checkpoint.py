@@ -131,7 +131,7 @@ class Memory:
     async def _in_turn(self, name: str, write: Callable[[], int]) -> int:
         async def in_turn() -> int:
             async with self._saving[name]:
-                return await self._disk.wait_for(write)
+                return await self._disk.wait_for(write, self._disk.apart)
 
         return await asyncio.shield(in_turn())  # The thread writes on, so the next write must still wait for it.
 
