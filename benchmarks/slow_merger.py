@@ -67,9 +67,9 @@ class Cluster:
                 time.sleep(part * PERIOD_S)
 
     def counts(self):
-        """Of the shards that were repeated and that folds summed again, and of the times that a node stepped aside."""
+        """Of the shards that were moved, repeated or summed again by folds, and of the nodes that stepped aside."""
         logs = "".join(Path(node.log).read_text() for node in self.running.nodes)
-        shards = ("".join(re.findall(rf"{verb} shards \[(.*?\])", logs)) for verb in ("repeating", "summing"))
+        shards = ("".join(re.findall(rf"{verb} shards \[(.*?\])", logs)) for verb in ("took", "repeating", "summing"))
         return np.array([*(len(re.findall(r"\d+", found)) for found in shards), logs.count("degraded for")])
 
 
@@ -114,7 +114,7 @@ def report(record, victim):
 
     def ended(step):
         ends = {name: max(0, own["ended_at"].get(step, 0) - closed_at) for name, own in usage.items() if own}
-        return f"{statistics.median(ends.values()):.1f} (its own {ends.get(victim, 0):.1f})"
+        return f"{statistics.median(ends.values()):.1f} to {max(ends.values()):.1f} (its own {ends.get(victim, 0):.1f})"
 
     return (
         f"uploads {lasted('upload')}, close {closed_at - record['started_at']:.1f}; then sums {ended('sum')}, "
@@ -133,10 +133,14 @@ def main(args, options):
             counts = play(cluster, troubles, args.share, options)
         finally:
             local.down(folder / "cluster")
-        print("Seconds. A call's are the median, the slowest 1% and the slowest; a step's, the median node's.")
+        print("Seconds. A call's are the median, the slowest 1% and the slowest; a step's, the median and the last.")
         for number, trouble in list(enumerate(troubles))[1:]:
             figures = report(json.loads((folder / f"out/round-{number + 1}.json").read_text()), cluster.victim.name)
-            print("{}: {}; repeated {}, summed again {}, stepped aside {}".format(trouble, figures, *counts[number]))
+            print(
+                "{}: {}; moved {}, repeated {}, summed again {}, stepped aside {}".format(
+                    trouble, figures, *counts[number]
+                )
+            )
 
 
 if __name__ == "__main__":

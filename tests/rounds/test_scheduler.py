@@ -32,7 +32,8 @@ async def planner(monkeypatch):
     def make(toy, layout):
         health, mirror = SimpleNamespace(is_degraded=bool), SimpleNamespace(view=toy.view())
         store = SimpleNamespace(node="a", mirror=mirror, health=health)
-        made.append(scheduler.Scheduler(SimpleNamespace(store=store, cores=1, memory=MemoryPlan(1 << 30)), "m", layout))
+        tools = SimpleNamespace(store=store, cores=1, memory=MemoryPlan(1 << 30), handovers={})
+        made.append(scheduler.Scheduler(tools, "m", layout))
         return made[0]
 
     yield make

@@ -4,10 +4,13 @@ An update is measured from that adapter. Measured from the head, it would add th
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
 from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
+
+Start = tuple[float, int, float]  # a scale, a rank, and the weight of the sites that pulled with those
 
 
 @np.errstate(over="ignore")
@@ -18,8 +21,12 @@ def pulled_b(head: Head, rank: int, scale: float) -> Array:
 class Pulls:
     """The starts of some sites, with their weights."""
 
-    def __init__(self) -> None:
-        self._weights: defaultdict[tuple[float, int], float] = defaultdict(float)
+    def __init__(self, starts: Iterable[Start] = ()) -> None:
+        self._weights = defaultdict(float, {(scale, rank): weight for scale, rank, weight in starts})
+
+    @property
+    def starts(self) -> list[Start]:
+        return [(float(scale), int(rank), float(weight)) for (scale, rank), weight in self._weights.items()]
 
     def add(self, factors: Factors, weight: float) -> None:
         self._weights[factors.scale, factors.start_rank] += weight

@@ -10,14 +10,14 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import groupby
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from exactmerge.arithmetic import _integers
 from exactmerge.arithmetic._kernels import PROBES
 from exactmerge.arithmetic.blocks import Once, Spread
-from exactmerge.arithmetic.pulled import Pulls
+from exactmerge.arithmetic.pulled import Pulls, Start
 from exactmerge.arithmetic.sums.batches import FLOAT_COMPONENTS, INTEGER_COMPONENTS, Batch, FloatBatch, IntegerBatch
 from exactmerge.arithmetic.sums.closing import Closed, TileSum, lines_around, multiply
 from exactmerge.arithmetic.sums.counts import Counts
@@ -31,6 +31,25 @@ MOST_CEDED = 1024  # bytes for each row and column. See journal/bugs/float64-sta
 
 Site = tuple[Factors | Counts, int]  # with its weight
 Adapter = TypeVar("Adapter", bound=Head | Factors | Counts)
+
+
+class Stack(NamedTuple):
+    """A batch, but for its arrays."""
+
+    is_of_integers: bool
+    capacity: int
+    depth: int
+    sealed: int
+
+
+class Stage(NamedTuple):
+    """How far an open sum has got. With its arrays, that is all that another needs to go on from it."""
+
+    components: int
+    most_stacked: int
+    starts: list[Start]
+    stacks: list[Stack]
+    is_dense: bool
 
 
 def few(rows: int, columns: int) -> int:
@@ -185,6 +204,33 @@ class Accumulator:
         batch.clear()
         if isinstance(batch, FloatBatch) and batch.capacity > FLOAT_COMPONENTS:
             batch.resize(FLOAT_COMPONENTS)
+
+    @property
+    def can_move(self) -> bool:
+        """Only an open sum of a whole matrix has a `Stage`."""
+        return self._makes_head and not (self._is_cut or self._put_off or self._total_weight) and bool(self._tiles)
+
+    def stage(self) -> Stage:
+        stacks = [
+            Stack(kind is IntegerBatch, one.capacity, one.depth, one.sealed) for kind, one in self._batches.items()
+        ]
+        return Stage(self._components, self._most_stacked, self._pulls.starts, stacks, self._tiles[self.rows].is_dense)
+
+    def arrays(self) -> list[Array]:
+        """Views of what belongs to its `stage`."""
+        tile = self._tiles[self.rows]
+        dense = [tile.total()] if tile.is_dense else []
+        return [*(array for batch in self._batches.values() for array in batch.arrays()), *dense]
+
+    def go_on_from(self, stage: Stage) -> None:
+        """For a sum without sites, with the other's head and seed. Its `arrays` must then get the other's values."""
+        self._components, self._most_stacked, self._pulls = stage.components, stage.most_stacked, Pulls(stage.starts)
+        for stack in stage.stacks:
+            kind: type[Batch] = IntegerBatch if stack.is_of_integers else FloatBatch
+            batch = self._batches[kind] = kind(self.head, self._probes(), stack.capacity)
+            batch.depth, batch.sealed = stack.depth, stack.sealed
+        if stage.is_dense:
+            self._tiles[self.rows].total()
 
     def drop(self, tile: range) -> None:
         self._tiles.pop(tile, None)

@@ -20,7 +20,7 @@ from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.sums.differences import NEAR
 from exactmerge.arithmetic.sums.factored import Pair
 from exactmerge.arithmetic.sums.integers import Group, all_groups, fullest_group, is_worth_halving, is_worth_pairing
-from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
 
 FLOAT_COMPONENTS = limits.RANK  # Any one site must fit.
 INTEGER_COMPONENTS = 3072  # A few hundred of them wait for the next product.
@@ -47,6 +47,7 @@ def _by_rows(multiply: Callable[[range, Float64Matrix, bool], None]) -> list[Pro
 class Batch(ABC):
     capacity: int
     depth: int  # components stacked
+    sealed = 0  # of those, that the sums have. It stays 0 if they have each at once.
 
     @abstractmethod
     def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
@@ -77,6 +78,10 @@ class Batch(ABC):
     @abstractmethod
     def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix) -> None:
         """The sum is all the batch's products, plus `b_change @ head.a + head.b @ a_change`."""
+
+    @abstractmethod
+    def arrays(self) -> list[Array]:
+        """Views of all that it has of its sites. With `depth` and `sealed`, they are its whole state."""
 
 
 class FloatBatch(Batch):
@@ -137,6 +142,9 @@ class FloatBatch(Batch):
         a_change += self._drift[:, : self._panels.columns]
         images += self._images.transpose(0, 2, 1).reshape(-1, PROBES)[: self._panels.rows]
 
+    def arrays(self) -> list[Array]:
+        return [self._panels.left[:, : self.depth], self._panels.right[:, : self.depth], self._drift, self._images]
+
 
 class IntegerBatch(Batch):
     """For `Counts` whose units were chosen for their weight. Their update is `dB HA + HB dA + dB dA`.
@@ -156,11 +164,10 @@ class IntegerBatch(Batch):
         self._exponents = np.empty(self.capacity, np.int32)
         self._a_units = np.empty(self.capacity)
         self._weights = np.empty(self.capacity)
-        self._sealed = 0  # components that the sums have
         self._waiting = np.empty(0, np.intp)  # the rows that `clear` keeps
 
     def clear(self) -> None:
-        self.depth = self._sealed = len(self._waiting)
+        self.depth = self.sealed = len(self._waiting)
         self._exponents[: self.depth] = self._exponents[self._waiting - 1]
         for stacked in (self._b, self._a):
             for row, waiting in enumerate(self._waiting.tolist(), 1):
@@ -212,7 +219,7 @@ class IntegerBatch(Batch):
         return np.multiply(b.T, np.ldexp(scale, self._exponents[: self.depth]), order="C"), a
 
     def finish(self) -> None:
-        new, self._sealed = slice(self._sealed, self.depth), self.depth
+        new, self.sealed = slice(self.sealed, self.depth), self.depth
         (rows, columns), places, a_units = self._shape, self._places[new], self._a_units[new]
         powers, projections = np.ldexp(1.0, self._exponents[new]), np.zeros((len(places), PROBES))
         a_weights, b_weights = self._weights[new] * a_units, powers / a_units
@@ -230,3 +237,7 @@ class IntegerBatch(Batch):
         b_change += self.changes[0]
         a_change += self.changes[1]
         images += self._images.T
+
+    def arrays(self) -> list[Array]:
+        stacked = self._b[1:], self._a[1:], self._places, self._exponents, self._a_units, self._weights
+        return [*(array[: self.depth] for array in stacked), self._b_drift, self._a_drift, self._images]

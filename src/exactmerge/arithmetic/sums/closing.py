@@ -38,10 +38,18 @@ class TileSum:
         self.closed: Closed  # from the close until the mean is made, so that the last tile frees the batches
 
     def tasks(self, product: Product) -> list[Callable[[], None]]:
-        keep = self._total is not None
+        keep = self.is_dense
+        return product(self._lines, self.total(), keep)
+
+    @property
+    def is_dense(self) -> bool:
+        return self._total is not None
+
+    def total(self) -> Float64Matrix:
+        """The first call makes it, and the caller must then fill it."""
         if self._total is None:
             self._total = aligned((len(self._lines), self._columns), np.float64)
-        return product(self._lines, self._total, keep)
+        return self._total
 
     def mean(self, spread: Spread) -> Mean:
         return self._mean.get(lambda: self._make_mean(spread))

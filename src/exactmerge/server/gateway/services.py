@@ -35,6 +35,7 @@ from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.gateway.upload.staging import Staging
 from exactmerge.server.gateway.upload.upload_batches import UploadBatches
 from exactmerge.server.host import Credentials, Threads
+from exactmerge.server.merger.tools import Giving
 from exactmerge.server.replica.mirror import CURRENT_FOR_S, Mirror
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
@@ -75,6 +76,7 @@ class Services:
     heads: Heads
     summed: Callable[[str, int], dict[int, int]]  # uploads by shard, for a model and a round
     effort: Callable[[str, int], Effort]  # likewise
+    giving: Callable[[str, int], Giving]
     workers: Workers
     reporter: Reporter
     stopping: bool = False

@@ -114,9 +114,15 @@ async def replay(
 
 
 async def follow(
-    store: Store, name: str, number: int, parts: Collection[int], shares: Shares, window_bytes: Callable[[], int]
+    store: Store,
+    name: str,
+    number: int,
+    parts: Collection[int],
+    shares: Shares,
+    window_bytes: Callable[[], int],
+    first: int = 0,
 ) -> AsyncGenerator[list[Slice], None]:
-    """Yields whatever has come, and ends once the round is closed and all its uploads have been yielded.
+    """Yields whatever has come from the `first` on, and ends once the round is closed and all have been yielded.
 
     `parts` may shrink meanwhile. Reads run ahead, but together with the wave that the caller is working on they
     stay within about `window_bytes`, or one slice. A wave is emptied when the next is asked for.
@@ -126,7 +132,7 @@ async def follow(
     held_bytes = deque[float]()  # of the wave that the caller has, and of those
     news = Signal()  # of a wave that has come, or of the round
     note = partial(store.health.note_trouble, mirror.view.model(name).round.model_id, number)
-    started, next_wave_at = 0, host.now() + _gather_s(mirror.view)
+    started, next_wave_at = first, host.now() + _gather_s(mirror.view)
     gathered, sizes, gathered_bytes = list[Receipt](), dict[BlobId, float](), 0.0  # for the next wave
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:

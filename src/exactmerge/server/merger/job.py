@@ -3,24 +3,27 @@
 import asyncio
 import logging
 import statistics
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import aclosing, asynccontextmanager
+from functools import partial
 from itertools import groupby
 
 from exactmerge.arithmetic.sums.accumulate import Accumulator, most_put_off
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.constants import FEWEST_SAMPLES, LONGEST_PAUSE_S, SAMPLES, TICK_S
 from exactmerge.flow.memory import few_components, record_bytes, sum_bytes
 from exactmerge.flow.queueing import Urgency
+from exactmerge.flow.sharing import Speed
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds.cluster import gaps, placement
+from exactmerge.rounds.cluster.shard_assignment import work_of
 from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import all_of, spawn
 from exactmerge.server.merger.finisher import Finisher
-from exactmerge.server.merger.following import Shares, follow
+from exactmerge.server.merger.following import Shares, Slice, follow
 from exactmerge.server.merger.inputs import Inputs
 from exactmerge.server.merger.keeping import sums_label
 from exactmerge.server.merger.reserving import Work
@@ -29,12 +32,21 @@ from exactmerge.server.merger.tools import Tools
 
 OUT_OF_MEMORY = "the node runs out of memory: raise its limit, or set memory_bytes well below that"
 
+# Fills the sums of these shards from another node's, and returns the uploads that those had. With none they are spoilt.
+Resume = Callable[[set[int], Sums], Awaitable[list[Receipt]]]
+
 log = logging.getLogger(__name__)
 
 
 def cause_of(error: Exception) -> str:
     """For `status`, after the word "because"."""
     return OUT_OF_MEMORY if isinstance(error, MemoryError) else f"of an error: {error!r}"
+
+
+def components_of(model: Model, layout: Layout, uploads: Iterable[Receipt]) -> int:
+    """Their ranks, added up. A site may have withdrawn its upload since."""
+    entries = (model.entries.get(one.site) for one in uploads)
+    return sum((entry and entry.measures.rank) or layout.max_rank for entry in entries)
 
 
 class Job:
@@ -45,6 +57,11 @@ class Job:
         self.work = Work(self.name, self._urgency)
         self.summed: list[Receipt] = []
         self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
+        self.components = 0  # of the uploads that it has summed
+        self.speed = Speed()  # The scheduler gives all its jobs the same one.
+        self.resume: Resume | None = None
+        self._open: Sums | None = None  # while they have exactly those uploads
+        self._adding, self._has_summed = asyncio.Lock(), False
         self._wasted: set[int] = set()  # shards that wait for the others, to be summed again
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
         self._parent = model.versions[model.version].manifest
@@ -59,6 +76,23 @@ class Job:
 
     def _specs(self) -> list[Shard]:
         return [self._layout.shards[number] for number in sorted(self.shards)]
+
+    def cost_of(self, shards: Iterable[int]) -> int:
+        return sum(work_of(self._layout, self._layout.shards[number]).cost for number in shards)
+
+    def can_move(self, shards: Iterable[int]) -> bool:
+        """Whether their sums could, as far as the layout tells."""
+        return all(self._layout.shards[number].is_whole for number in shards)
+
+    async def give_up(self, shards: Sequence[int]) -> tuple[list[Receipt], list[Accumulator]]:
+        """After the step under way. Returns their sums with the uploads that those have, or neither."""
+        async with self._adding:
+            if self._has_summed or not self.shards.issuperset(shards):
+                raise Unavailable("those sums have ended", "gone")
+            self.shards.difference_update(shards)
+            if self._open and self.summed and all(total.can_move for total in self._open.of(shards)):
+                return self.summed.copy(), self._open.take_out(shards)
+            return [], []
 
     def lacks_heads(self) -> bool:
         """Whether all that it waits for is tiles whose heads have yet to be recorded."""
@@ -102,7 +136,8 @@ class Job:
         try:
             await changed.until(self._has_work, None)
             memory = self._tools.memory
-            is_dense = memory.need(self._specs()) <= memory.spare  # To save so little is not worth a second start.
+            # To save so little is not worth a second start.
+            is_dense = memory.need(self._specs()) <= memory.spare or self.resume is not None
             while self.shards:
                 is_dense = is_dense or not self._needs_no_dense_sums(self._for_workers())
                 async with self._room(is_dense):
@@ -130,8 +165,7 @@ class Job:
 
     def _components_up_to(self, most: int) -> int:
         """The ranks of the uploads so far, added up. Those of a crowd are counted only until they are more."""
-        model = self._model
-        return sum(model.entries[one.site].measures.rank or self._layout.max_rank for one in model.counted[: most + 1])
+        return components_of(self._model, self._layout, self._model.counted[: most + 1])
 
     def _for_workers(self) -> set[int]:
         """The matrices that a worker will stack for itself, unless more uploads come. Records are less to send it."""
@@ -152,6 +186,7 @@ class Job:
                 tools.summing[self] = None
                 yield
         finally:
+            self._open = None
             tools.summing.pop(self, None)
             self._hand_over(is_dense)
 
@@ -193,22 +228,51 @@ class Job:
         await all_of(*(finish(dict(sums)) for _, sums in parts))
         self._wasted.clear()
 
-    async def _sum(self, is_dense: bool) -> dict[int, list[Accumulator]] | None:
-        tools, number, self.summed = self._tools, self.round.number, []
+    async def _begin_sums(self) -> Sums:
+        self.summed, self.components, self._has_summed, resume, self.resume = [], 0, False, self.resume, None
         heads = await self._inputs.heads(self.shards)
-        sums = Sums(self._layout, self._specs(), heads, number)
-        following = follow(self._store, self.name, number, sums.parts, self._shares, tools.window_bytes)
+        fresh = partial(Sums, self._layout, heads=heads, number=self.round.number)
+        if resume and self.shards and (summed := await resume(self.shards, sums := fresh(self._specs()))):
+            self.summed, self.components = summed, components_of(self._model, self._layout, summed)
+            return sums
+        return fresh(self._specs())
+
+    async def _sum(self, is_dense: bool) -> dict[int, list[Accumulator]] | None:
+        sums = self._open = await self._begin_sums()
+        if not self.shards:
+            return None
+        window_bytes, first = self._tools.window_bytes, len(self.summed)
+        following = follow(self._store, self.name, self.round.number, sums.parts, self._shares, window_bytes, first)
         async with aclosing(following) as waves:
             async for wave in waves:
-                sums.keep(self.shards)
                 sums.put_off = self._for_workers() if sums.put_off or not self.summed else ()
                 if not (is_dense or self._needs_no_dense_sums(sums.put_off)):
                     return None
-                began = host.now()
-                await sums.add_wave(wave, tools.summers, self.name)
-                self.busy_s += host.now() - began
-                self.summed += [item.receipt for item in wave]
+                while wave:
+                    async with self._adding:
+                        await self._add_some(sums, wave)
                 await self._mirror.signals(self.name).milestone.until(lambda: not self._rests(), None)
+        self._open, self._has_summed = None, True
         self._store.meters.note_end("sum")
         sums.keep(self.shards)
         return sums.close(sum(receipt.examples for receipt in self.summed))
+
+    def _components_of(self, slices: Iterable[Slice]) -> int:
+        return components_of(self._model, self._layout, (item.receipt for item in slices))
+
+    async def _add_some(self, sums: Sums, wave: list[Slice]) -> None:
+        """The first of the wave, which leave it."""
+        sums.keep(self.shards)
+        cost, work, self._open = self.cost_of(self.shards), 0, None
+        some = wave[: self.speed.step(len(wave), cost * self._components_of(wave))]
+        components = self._components_of(some)
+        self.speed.begin(began := host.now())
+        try:
+            await sums.add_wave(some, self._tools.summers, self.name)
+            work = components * cost
+        finally:
+            self.speed.end(host.now(), work)
+        self.busy_s += host.now() - began
+        self.summed += [item.receipt for item in some]
+        del wave[: len(some)]
+        self.components, self._open = self.components + components, sums

@@ -17,6 +17,7 @@ from exactmerge.rounds.state.facts import Round
 from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import all_of, forever, spawn
+from exactmerge.server.merger.handovers import Handovers
 from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.lookout import Lookout
 from exactmerge.server.merger.tools import Tools
@@ -77,6 +78,17 @@ class Scheduler:
         self._jobs: dict[Job, asyncio.Task[None]] = {}
         self._gave_way = set[int]()  # the shards whose sums of this round have done so
         self._lookout = Lookout(tools.store, self._model, layout)
+        self._handovers = self._new_handovers()
+
+    def _new_handovers(self) -> Handovers:
+        def rearrange(offered: list[int]) -> None:
+            if _same_work(handovers.round, self._model.round) and self._tools.handovers.get(self._name) is handovers:
+                self._arrange(offered)
+
+        handovers = self._tools.handovers[self._name] = Handovers(
+            self._tools, self._model, self._layout, self._jobs, rearrange
+        )
+        return handovers
 
     @property
     def _model(self) -> Model:
@@ -88,6 +100,8 @@ class Scheduler:
         finally:
             for kept in (self._tools.kept, self._tools.kept_sums, self._tools.baselines):
                 kept.forget(self._name)
+            if self._tools.handovers.get(self._name) is self._handovers:
+                del self._tools.handovers[self._name]
             for task in self._jobs.values():
                 task.cancel()
 
@@ -105,6 +119,8 @@ class Scheduler:
         model, lookout, signals = self._model, self._lookout, self._mirror.signals(self._name)
         lookout.pace.note(host.now(), self._progress(model))
         lookout.learn(self._tools.effort(self._name, model.round.number))
+        if self._handovers.wants_work() and not placement.unreachable_inputs(self._mirror.view, model):
+            spawn(self._handovers.find_work(most_repeats(len(self._assigned.own), self._tools.cores, model.round.open)))
         if self._assigned.seats < 2 or (model.round.open and not self._repeated() and lookout.all_are_level(model)):
             await signals.changed.wait(None)
         elif placement.unreachable_inputs(self._mirror.view, model):  # No other node would get further.
@@ -134,14 +150,14 @@ class Scheduler:
     def _arrange(self, behind: Sequence[int] = (), caught_up: Collection[int] = ()) -> None:
         tools, view, model = self._tools, self._mirror.view, self._model
         is_degraded = tools.store.health.is_degraded()
-        assigned = self._assigned = NO_SHARDS if is_degraded else self._assigner.shards_in(view)
         if not _same_work(self._lookout.round, model.round):
-            self._lookout = Lookout(tools.store, model, self._layout)
+            self._lookout, self._handovers = Lookout(tools.store, model, self._layout), self._new_handovers()
             self._keep(set())
             self._gave_way.clear()
             if not model.is_folding:  # A fold wants the sums, and the version before.
                 tools.kept.forget(self._name, but_for=model.version)
                 tools.kept_sums.forget(self._name)
+        assigned = self._assigned = self._handovers.apply(NO_SHARDS if is_degraded else self._assigner.shards_in(view))
         self._lookout.take(assigned)
         if is_degraded:  # Its sums rest. It may be back before the close, or finish before others have made them again.
             return self._keep(
@@ -154,7 +170,7 @@ class Scheduler:
         repeats = self._within_bounds([shard for shard in repeats if shard in needed])
         self._keep(own.union(repeats))
         self._begin(own)
-        if begun := self._begin(set(repeats).intersection(behind)):
+        if (begun := self._begin(set(repeats).intersection(behind))) and not self._handovers.resume_for(begun):
             log.info("repeating shards %s of model %s, whose owners are behind", sorted(begun), self._name)
         for job in self._jobs:
             job.is_repeat = job.shards.isdisjoint(own)
@@ -188,5 +204,6 @@ class Scheduler:
         for group in groups(self._layout, fresh, self._tools.memory):
             job = Job(self._tools, self._model, self._layout, group)
             job.work.has_given_way = not self._gave_way.isdisjoint(group)
+            job.speed, job.resume = self._handovers.speed, self._handovers.resume_for(group)
             self._jobs[job] = spawn(job.run())
         return fresh

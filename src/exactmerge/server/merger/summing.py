@@ -101,6 +101,15 @@ class Sums:
             _, *decoded = cores.spread(lambda step: step(), steps)
         add(decoded)
 
+    def of(self, numbers: Iterable[int]) -> list[Accumulator]:
+        return [self._totals[matrix] for number in numbers for matrix in self._shards[number].matrices]
+
+    def take_out(self, numbers: Sequence[int]) -> list[Accumulator]:
+        """Of shards that have whole matrices. Not while `add` runs."""
+        totals = [self._totals.pop(matrix) for number in numbers for matrix in self._shards.pop(number).matrices]
+        self.keep(self._shards)
+        return totals
+
     def close(self, weight: int) -> dict[int, list[Accumulator]]:
         """Hands over the sums of each shard's matrices."""
         totals, self._totals = self._totals, {}

@@ -2,18 +2,20 @@
 
 import math
 import resource
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, sent_bytes
 from exactmerge.flow.queueing import Urgency
 from exactmerge.flow.speculation import Effort
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
 from exactmerge.rounds.review.obstacles import listed
@@ -48,6 +50,17 @@ class Summing(Protocol):
     def backlog_bytes(self) -> float: ...
 
 
+class Giving(Protocol):
+    """What other nodes may ask of a model's sums. See handovers.py."""
+
+    round: Round
+
+    def given(self) -> dict[int, int]: ...
+    def left_s(self) -> float: ...
+    def offer(self, taker: str, speed: float, most: int) -> list[int]: ...
+    def give(self, taker: str, shards: list[int], make: str) -> AsyncGenerator[Buffer, None]: ...
+
+
 class Tools:
     def __init__(
         self,
@@ -74,6 +87,7 @@ class Tools:
         self.fold_writes = Budget(FOLD_WRITE_BYTES, "writes of folds")
         self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)
         self.summing: dict[Summing, None] = {}
+        self.handovers: dict[str, Giving] = {}  # by model
         self._backlog, self._backlog_at = 0.0, -math.inf
 
     def has_workers_for(self, shards: Sequence[Shard]) -> bool:
@@ -101,7 +115,18 @@ class Tools:
 
     def summed(self, name: str, number: int) -> dict[int, int]:
         """For each shard that this node works on, how many of that round's uploads it has added."""
-        return {shard: len(job.summed) for job in self._jobs_of(name, number) for shard in job.shards}
+        given = giving.given() if (giving := self._giving(name, number)) else {}
+        return given | {shard: len(job.summed) for job in self._jobs_of(name, number) for shard in job.shards}
+
+    def giving(self, name: str, number: int) -> Giving:
+        if giving := self._giving(name, number):
+            return giving
+        raise Unavailable(f"this node has no sums of round {number}", "gone")
+
+    def _giving(self, name: str, number: int) -> Giving | None:
+        giving, model = self.handovers.get(name), self.store.mirror.view.models.get(name)
+        is_current = giving and model and giving.round.selection == model.round.selection
+        return giving if is_current and giving and giving.round.number == number else None
 
     def effort(self, name: str, number: int) -> Effort:
         """Of the job that has taken longest. The others share the cores with it."""

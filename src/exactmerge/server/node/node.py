@@ -104,6 +104,7 @@ class Node:
             heads=self._tools.heads,
             summed=self._tools.summed,
             effort=self._tools.effort,
+            giving=self._tools.giving,
             workers=host.workers,
             reporter=Reporter(mirror, host.threads(1, "report", 0)),
         )

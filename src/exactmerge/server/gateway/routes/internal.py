@@ -1,6 +1,7 @@
 """The routes that nodes use among themselves."""
 
 import asyncio
+from contextlib import aclosing
 from typing import Annotated
 
 from aiohttp import web
@@ -59,6 +60,18 @@ class KindQuery(Struct):
 class StartQuery(Struct):
     size: Number
     first: Number = 0
+
+
+class OfferQuery(Struct):
+    taker: str
+    speed: float
+    most: Number  # shards
+
+
+class SumsQuery(Struct):
+    taker: str
+    make: str
+    shards: Annotated[str, Meta(pattern=r"^[0-9]{1,9}(,[0-9]{1,9})*$")]
 
 
 def parts_asked(call: Call, count: int) -> list[int]:
@@ -237,6 +250,31 @@ async def summed(call: Call) -> dict[int, int]:
 async def effort(call: Call) -> Effort:
     """How many of a round's uploads this node has added to its own shards, and how long that took."""
     return call.services.effort(call.path("name"), call.number("round"))
+
+
+@routes.add("GET", "/peer/left/{name}/{round}", Access.PEER)
+async def left(call: Call) -> float:
+    """The seconds that this node will need to add the uploads that a round has so far."""
+    return call.services.giving(call.path("name"), call.number("round")).left_s()
+
+
+@routes.add("POST", "/peer/offer/{name}/{round}", Access.PEER)
+async def offer(call: Call) -> list[int]:
+    """The shards that an idle node of this speed should take."""
+    asked = call.query(OfferQuery)
+    return call.services.giving(call.path("name"), call.number("round")).offer(asked.taker, asked.speed, asked.most)
+
+
+@routes.add("POST", "/peer/sums/{name}/{round}", Access.PEER)
+async def give_sums(call: Call) -> web.StreamResponse:
+    """The sums of shards that were offered, which this node then no longer works on."""
+    asked, giving = call.query(SumsQuery), call.services.giving(call.path("name"), call.number("round"))
+    async with aclosing(giving.give(asked.taker, list(map(int, asked.shards.split(","))), asked.make)) as parts:
+        lead, response = await anext(parts), await call.start(None)
+        await call.write(lead)
+        async for data in parts:
+            await call.write(data)
+    return response
 
 
 @routes.add("GET", "/peer/age/{name}", Access.PEER)

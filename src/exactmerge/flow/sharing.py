@@ -1,0 +1,74 @@
+"""A node that has no uploads left to add takes sums from the one that has most. See journal/last-results.md.
+
+Work is counted in an upload's components times a shard's cost.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from exactmerge.flow.constants import BEHIND_S
+
+SPEED_MEMORY_S = 3.0  # of work. Integer sums make one product for some hundred uploads, so a wave alone says little.
+TAKEN_SPEED = 0.75  # of the taker's. One sum keeps fewer cores busy than several do.
+MOVED_BYTES_PER_S = 250e6
+LEAST_GAIN_S = 1.0
+STEP_S, FIRST_STEP = 1.0, 8  # The second is in uploads, since no speed is known yet.
+IDLE_S = 1.0  # of work left, from which a node looks for more
+
+
+class Speed:
+    """Of a node's sums of one round, lately, while it had any to make."""
+
+    def __init__(self) -> None:
+        self.per_s = self.busy_s = 0.0
+        self._work = self._took_s = self._at = 0.0
+        self._under_way = 0
+
+    def begin(self, now: float) -> None:
+        self._pass(now)
+        self._under_way += 1
+
+    def end(self, now: float, work: float) -> None:
+        self._pass(now)
+        self._under_way -= 1
+        self._work += work
+        self.per_s = self._work / self._took_s if self._took_s else 0.0
+
+    def step(self, uploads: int, work: float) -> int:
+        """How many of these to add at once. Sums can move only between two steps."""
+        return math.ceil(uploads * min(1.0, STEP_S * self.per_s / max(1.0, work))) or min(uploads, FIRST_STEP)
+
+    def _pass(self, now: float) -> None:
+        span_s, self._at = (now - self._at) * bool(self._under_way), now
+        kept = math.exp(-span_s / SPEED_MEMORY_S)
+        self._work, self._took_s, self.busy_s = kept * self._work, kept * self._took_s + span_s, self.busy_s + span_s
+
+
+class Lot(NamedTuple):
+    """Shards that read the same part of an upload, and so move together."""
+
+    shards: list[int]
+    left: float  # work, for their owner
+    left_for_taker: float  # It is more if the sums cannot move, and are begun again.
+    size: int  # in bytes, of those that can
+
+
+def is_worth_asking(left_s: float, is_open: bool) -> bool:
+    """While the round is open, a backlog comes and goes with the uploads, and the close may be far off."""
+    return left_s > (BEHIND_S if is_open else 2 * LEAST_GAIN_S)
+
+
+def to_hand_over(lots: Sequence[Lot], left: float, speed: float, takers_speed: float) -> list[int]:
+    """Some first ones of the lots, out of all the work that is `left`. Few that gain half as much as any could.
+
+    Other takers may come for the rest.
+    """
+    own_s, takers_s, gains_s = left / speed, 0.0, [0.0]
+    for lot in lots:
+        own_s -= lot.left / speed
+        takers_s += lot.size / MOVED_BYTES_PER_S + lot.left_for_taker / (TAKEN_SPEED * takers_speed)
+        gains_s.append(left / speed - max(own_s, takers_s))
+    enough_s = max(LEAST_GAIN_S, max(gains_s) / 2)
+    count = next((count for count, gain_s in enumerate(gains_s) if gain_s >= enough_s), 0)
+    return [shard for lot in lots[:count] for shard in lot.shards]
