@@ -83,7 +83,7 @@ def play(cluster, troubles, share, options):
         try:
             for line in bench.stderr:
                 print(line, end="", file=sys.stderr, flush=True)
-                if not (found := re.search(r"round (\d+)", line)):
+                if not (found := re.search(r"round (\d+)(?! has)", line)):
                     continue
                 trouble = troubles[int(found[1]) - 1]
                 if "starts at" in line or "is over" in line:  # The load has all the cores while it makes uploads.
