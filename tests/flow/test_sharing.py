@@ -22,16 +22,18 @@ def test_a_step_takes_about_a_second_and_has_at_least_one_upload():
 
 
 @pytest.mark.parametrize(
-    ("each_s", "again_s", "takers_speed", "count"),
+    ("lots_s", "takers_speed", "most", "taken"),
     [
-        (8, 8, 1, 1),  # Two would gain little more, and leave nothing to the next taker.
-        (0.7, 0.7, 1, 0),  # The move would take what it saves.
-        (2, 9, 1, 0),  # These cannot move, and are nearly done.
-        (8, 9, 1, 1),
-        (8, 8, 0.3, 0),
-        (8, 8, 10, 2),
+        ([8, 8, 8, 8], 1, 4, [0]),  # Two would gain little more, and leave less to the next taker.
+        ([0.7, 0.7, 0.7, 0.7], 1, 4, []),  # The move would take what it saves.
+        ([8, 8, 8, 8], 0.3, 4, []),
+        ([8, 8, 8, 8], 10, 4, [0, 1]),
+        ([8, 8, 8, 8], 10, 1, [0]),
+        ([30, 3], 1, 4, [1]),
+        ([30], 1, 4, []),
+        ([30], 3, 4, [0]),  # from a slow node
     ],
 )
-def test_of_four_shards_a_taker_gets_those_that_end_the_work_sooner(each_s, again_s, takers_speed, count):
-    lots = [Lot([shard], each_s, again_s, 150_000_000) for shard in range(4)]
-    assert len(to_hand_over(lots, 4 * each_s, 1, takers_speed)) == count
+def test_a_taker_gets_the_shards_that_end_the_work_sooner(lots_s, takers_speed, most, taken):
+    lots = [Lot([shard], left, 150_000_000) for shard, left in enumerate(lots_s)]
+    assert to_hand_over(lots, most, sum(lots_s), 1, takers_speed) == taken

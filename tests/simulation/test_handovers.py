@@ -1,6 +1,7 @@
 """Sums move from a node that is behind to an idle one, and no failure on the way changes a byte of the version."""
 
 import time
+from functools import partial
 
 from exactmerge.server.merger import moving
 from exactmerge.server.merger.handovers import Handovers
@@ -26,7 +27,7 @@ FAULTS = {
 }
 
 
-def rush(cluster, case):
+def rush(cluster, case, **sizes):
     """The sums take far longer than the uploads, and one node has half its cores.
 
     Returns the seconds until the publish, what the results are, and how many uploads each sum that moved had.
@@ -49,7 +50,7 @@ def rush(cluster, case):
     elif case == "unlike nodes":
         give = Handovers.give
         Handovers.give = lambda self, taker, shards, _: give(self, taker, shards, "another release")
-    model = timing.Federation(cluster, 12, 8, timing.RUSH, [64])
+    model = timing.Federation(cluster, 12, 8, timing.RUSH, [64], **sizes)
     timed = model.round(at_start=lambda: time.sleep(0.5) or nodes[0].throttle(0.5), rest_s=3)
     results = [result.blob for result in model._reader.fetch().published.manifest.shards]
     return timed.published_s, results, moved
@@ -63,3 +64,9 @@ def test_sums_that_move_end_a_rush_sooner_and_give_the_same_version_whatever_fai
     for case, (published_s, results, moved) in outcomes.items():
         assert results == expected and published_s < 2 * unaided_s, case
         assert moved and all(moved) != (case == "unlike nodes"), case
+
+
+def test_so_do_the_sums_of_matrices_that_are_cut_with_their_heads_and_tiles():
+    runs = [Run(partial(rush, tile_weights=128 * 64), (case,), scale=1024) for case in ("off", "on")]
+    (unaided_s, expected, _), (published_s, results, moved) = simulate_each(runs, 2)
+    assert results == expected and published_s < 0.85 * unaided_s and moved and all(moved)

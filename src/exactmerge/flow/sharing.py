@@ -4,7 +4,9 @@ Work is counted in an upload's components times a shard's cost.
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 from exactmerge.flow.constants import BEHIND_S
@@ -49,9 +51,13 @@ class Lot(NamedTuple):
     """Shards that read the same part of an upload, and so move together."""
 
     shards: list[int]
-    left: float  # work, for their owner
-    left_for_taker: float  # It is more if the sums cannot move, and are begun again.
-    size: int  # in bytes, of those that can
+    left: float  # work
+    size: int  # of their sums, in bytes
+
+
+def patience_s(size: int) -> float:
+    """For sums of so many bytes. The giver first ends its step, and may be giving others at once."""
+    return 5 * STEP_S + 4 * size / MOVED_BYTES_PER_S
 
 
 def is_worth_asking(left_s: float, is_open: bool) -> bool:
@@ -59,15 +65,17 @@ def is_worth_asking(left_s: float, is_open: bool) -> bool:
     return left_s > (BEHIND_S if is_open else 2 * LEAST_GAIN_S)
 
 
-def to_hand_over(lots: Sequence[Lot], left: float, speed: float, takers_speed: float) -> list[int]:
-    """Some first ones of the lots, out of all the work that is `left`. Few that gain half as much as any could.
+def to_hand_over(lots: Sequence[Lot], most: int, left: float, speed: float, takers_speed: float) -> list[int]:
+    """The smallest of the lots, out of all the work that is `left`: as few as gain half of what more could.
 
     Other takers may come for the rest.
     """
+    lots = sorted(lots, key=lambda lot: lot.left)
+    del lots[bisect_right(list(accumulate(len(lot.shards) for lot in lots)), most) :]
     own_s, takers_s, gains_s = left / speed, 0.0, [0.0]
     for lot in lots:
         own_s -= lot.left / speed
-        takers_s += lot.size / MOVED_BYTES_PER_S + lot.left_for_taker / (TAKEN_SPEED * takers_speed)
+        takers_s += lot.size / MOVED_BYTES_PER_S + lot.left / (TAKEN_SPEED * takers_speed)
         gains_s.append(left / speed - max(own_s, takers_s))
     enough_s = max(LEAST_GAIN_S, max(gains_s) / 2)
     count = next((count for count, gain_s in enumerate(gains_s) if gain_s >= enough_s), 0)

@@ -22,7 +22,7 @@ from exactmerge.arithmetic.sums.batches import FLOAT_COMPONENTS, INTEGER_COMPONE
 from exactmerge.arithmetic.sums.closing import Closed, TileSum, lines_around, multiply
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.sums.means import Mean
-from exactmerge.arithmetic.sums.outline import KEPT_COMPONENTS, Outline
+from exactmerge.arithmetic.sums.outline import KEPT_COMPONENTS, KeptSite, Outline
 from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
 
 THIN = 16  # rows or columns
@@ -50,6 +50,7 @@ class Stage(NamedTuple):
     starts: list[Start]
     stacks: list[Stack]
     is_dense: bool
+    outline: tuple[int, list[KeptSite]] | None
 
 
 def few(rows: int, columns: int) -> int:
@@ -121,6 +122,7 @@ class Accumulator:
         self._components, self._most_stacked = 0, _most_stacked(*self._shape)
         self._put_off, self._put_off_components = deque[Callable[[], Site]](), 0
         self._total_weight, self._closing = 0, Once[None]()  # from the close until the sites are all stacked
+        self._is_closed = False
         self._closed: Closed | None = None  # until the head is made
         self._next_head, self._basis = Once[Head](), Once[Array]()
         self._scales = 0.0, 0.0  # the shared step and the lag for which the head was made
@@ -207,30 +209,36 @@ class Accumulator:
 
     @property
     def can_move(self) -> bool:
-        """Only an open sum of a whole matrix has a `Stage`."""
-        return self._makes_head and not (self._is_cut or self._put_off or self._total_weight) and bool(self._tiles)
+        """Whether it is open, and stacks only the rows that its remaining tiles and head need, as a new sum would."""
+        span = self.rows if self._makes_head else lines_around(list(self._tiles), self.rows)
+        return span == self._span and not (self._put_off or self._is_closed)
 
     def stage(self) -> Stage:
         stacks = [
             Stack(kind is IntegerBatch, one.capacity, one.depth, one.sealed) for kind, one in self._batches.items()
         ]
-        return Stage(self._components, self._most_stacked, self._pulls.starts, stacks, self._tiles[self.rows].is_dense)
+        is_dense = any(tile.is_dense for tile in self._tiles.values())
+        outline = self._outline.stage() if self._outline else None
+        return Stage(self._components, self._most_stacked, self._pulls.starts, stacks, is_dense, outline)
 
     def arrays(self) -> list[Array]:
         """Views of what belongs to its `stage`."""
-        tile = self._tiles[self.rows]
-        dense = [tile.total()] if tile.is_dense else []
-        return [*(array for batch in self._batches.values() for array in batch.arrays()), *dense]
+        arrays = [array for batch in self._batches.values() for array in batch.arrays()]
+        arrays += self._outline.arrays() if self._outline else ()
+        return arrays + [tile.total() for tile in self._tiles.values() if tile.is_dense]
 
     def go_on_from(self, stage: Stage) -> None:
-        """For a sum without sites, with the other's head and seed. Its `arrays` must then get the other's values."""
+        """For a sum that was made like the other, and has no sites. Its `arrays` must then get the other's values."""
         self._components, self._most_stacked, self._pulls = stage.components, stage.most_stacked, Pulls(stage.starts)
         for stack in stage.stacks:
             kind: type[Batch] = IntegerBatch if stack.is_of_integers else FloatBatch
-            batch = self._batches[kind] = kind(self.head, self._probes(), stack.capacity)
+            batch = self._batches[kind] = kind(self._cropped(self.head), self._probes(), stack.capacity)
             batch.depth, batch.sealed = stack.depth, stack.sealed
-        if stage.is_dense:
-            self._tiles[self.rows].total()
+        if stage.outline:
+            self._outline = Outline(self.head)
+            self._outline.go_on_from(*stage.outline)
+        for tile in self._tiles.values() if stage.is_dense else ():
+            tile.total()
 
     def drop(self, tile: range) -> None:
         self._tiles.pop(tile, None)
@@ -245,7 +253,7 @@ class Accumulator:
 
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
-        self._total_weight = total_weight or 1
+        self._total_weight, self._is_closed = total_weight or 1, True
         if not self._put_off:
             self._close()
 

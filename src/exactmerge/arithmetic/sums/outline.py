@@ -6,16 +6,38 @@ the covariance of those sites' changes.
 
 import heapq
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from exactmerge import limits
-from exactmerge.arithmetic.sums.counts import Counts
+from exactmerge.arithmetic.sums.counts import Counts, Units
 from exactmerge.arithmetic.sums.factored import Factored, Pair
-from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
+from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Float64Matrix, Head
 
 KEPT_COMPONENTS = limits.RANK
 SAMPLE = 32  # entries of each component, by which a site's size is judged
+
+
+class KeptSite(NamedTuple):
+    """One that an outline keeps whole, but for its arrays."""
+
+    size: float
+    arrival: int
+    weight: int
+    rank: int
+    start_rank: int
+    scale: float
+    dtype: str  # of its factors, and empty for counts
+
+    def empty(self, rows: int, columns: int) -> Factors | Counts:
+        rank = self.rank
+        if self.dtype:
+            return Factors(
+                np.empty((rows, rank), self.dtype), np.empty((rank, columns), self.dtype), self.scale, self.start_rank
+            )
+        units = Units(self.weight, np.empty(rank, BFLOAT16), np.empty(rank, np.int16))
+        return Counts(np.empty((rank, rows), np.int8), np.empty((rank, columns), np.int8), units, self.start_rank)
 
 
 class Outline:
@@ -48,6 +70,26 @@ class Outline:
             _, _, least, its_weight = heapq.heappop(self._kept)
             self._depth -= least.rank
             self._average(least, its_weight)
+
+    def stage(self) -> tuple[int, list[KeptSite]]:
+        """How many sites it has ever kept, and those that it still keeps."""
+
+        def describe(size: float, arrival: int, site: Factors | Counts, weight: int) -> KeptSite:
+            form = (1.0, "") if isinstance(site, Counts) else (float(site.scale), site.a.dtype.name)
+            return KeptSite(size, arrival, weight, site.rank, int(site.start_rank), *form)
+
+        return self._arrivals, [describe(*kept) for kept in self._kept]
+
+    def arrays(self) -> list[Array]:
+        """Views of what belongs to its `stage`."""
+        arrays: list[Array] = [self._b, self._a, self._weights, self._counted_weights]
+        for _, _, site, _ in self._kept:
+            arrays += (site.b, site.a, *((site.units.a, site.units.exponents) if isinstance(site, Counts) else ()))
+        return arrays
+
+    def go_on_from(self, arrivals: int, kept: list[KeptSite]) -> None:
+        self._kept = [(site.size, site.arrival, site.empty(*self._shape), site.weight) for site in kept]
+        self._arrivals, self._depth = arrivals, sum(site.rank for site in kept)
 
     def _size(self, site: Factors | Counts, weight: int) -> float:
         """In proportion to the square of what averaging would lose, for each component that keeping it takes."""

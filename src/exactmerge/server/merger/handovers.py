@@ -34,7 +34,6 @@ ASK_EVERY_S = 1.0
 ASKED_WHILE_OPEN, ASKED = 4, 16  # owners, for the work that they have left
 ANSWER_GRACE_S = 0.5  # for the last half of those, who may be the ones that need help
 OFFER_S = 5.0  # for which offered shards go to no other node
-MOVE_S = 10.0  # after which the taker sums them itself, if they have not all come
 
 log = logging.getLogger(__name__)
 
@@ -71,10 +70,8 @@ class Handovers:
         owners = [moved.get(shard, owner) for shard, owner in enumerate(dealt.owners)] if moved else dealt.owners
         if dealt is not self._dealt or (owners is not self._assigned.owners and owners != self._assigned.owners):
             own = dealt.own.union(moved).difference(self._given)
-            self._dealt, self._assigned = (
-                dealt,
-                dealt._replace(owners=owners, own=own, wards=dealt.wards.union(moved) - own),
-            )
+            wards = dealt.wards.union(moved) - own
+            self._dealt, self._assigned = dealt, dealt._replace(owners=owners, own=own, wards=wards)
         return self._assigned
 
     def given(self) -> dict[int, int]:
@@ -94,31 +91,31 @@ class Handovers:
         """Until this node has added all the uploads so far."""
         return sum(map(self._left, self._jobs)) / self.speed.per_s if self.speed.per_s else 0.0
 
+    def _size(self, shards: Iterable[int]) -> int:
+        return sum(8 * self._layout.shards[shard].weights for shard in shards)
+
     def _lots(self, job: Job) -> Iterable[Lot]:
         """The last first, since sums that do not all fit in memory are made in order."""
-        now, specs, components = host.now(), self._layout.shards, self._all_components()
-        free = (shard for shard in job.shards & self._assigned.own if self._promised.get(shard, ("", 0))[1] <= now)
-        for _, part in groupby(sorted(free, reverse=True), lambda shard: specs[shard].part):
-            cost = job.cost_of(shards := sorted(part))
-            left, weights = (components - job.components) * cost, sum(specs[shard].weights for shard in shards)
-            yield Lot(shards, left, *((left, 8 * weights) if job.can_move(shards) else (components * cost, 0)))
+        components = self._all_components() - job.components
+        for _, part in groupby(sorted(job.shards, reverse=True), lambda shard: self._layout.shards[shard].part):
+            shards = sorted(part)
+            yield Lot(shards, components * job.cost_of(shards), self._size(shards) if job.summed else 0)
+
+    def _is_promised(self, lot: Lot) -> bool:
+        return any(host.now() < self._promised[shard][1] for shard in lot.shards if shard in self._promised)
 
     def offer(self, taker: str, speed: float, most: int) -> list[int]:
+        """At most so many shards, all of one job."""
         if not (speed > 0 and sharing.is_worth_asking(self.left_s(), self._model.round.open)):
             return []
-        promised = [shard for shard, (_, until) in self._promised.items() if until > host.now()]
-        left = sum(
-            self._left(job) * job.cost_of(job.shards.difference(promised)) / job.cost_of(job.shards)
-            for job in self._jobs
-            if job.shards
-        )
-        lots, count = list[Lot](), 0
-        for lot in self._lots(max(reversed(list(self._jobs)), key=self._left)):
-            if (count := count + len(lot.shards)) <= most or not lots:
-                lots.append(lot)
-        shards = sharing.to_hand_over(lots, left, self.speed.per_s, speed)
-        self._promised |= dict.fromkeys(shards, (taker, host.now() + OFFER_S))
-        return shards
+        kept = [[lot for lot in self._lots(job) if not self._is_promised(lot)] for job in reversed(list(self._jobs))]
+        left = sum(lot.left for lots in kept for lot in lots)
+        for lots in sorted(kept, key=lambda lots: -sum(lot.left for lot in lots)):
+            own = [lot for lot in lots if self._assigned.own.issuperset(lot.shards)]
+            if shards := sharing.to_hand_over(own, most, left, self.speed.per_s, speed):
+                self._promised |= dict.fromkeys(shards, (taker, host.now() + OFFER_S))
+                return shards
+        return []
 
     async def give(self, taker: str, shards: list[int], make: str) -> AsyncGenerator[Buffer, None]:
         """If the caller does not get all the bytes out, the shards are this node's again."""
@@ -179,7 +176,7 @@ class Handovers:
         query = urlencode({"taker": store.node, "make": moving.MAKE, "shards": ",".join(map(str, wanted))})
         try:
             async with (
-                asyncio.timeout(MOVE_S),
+                asyncio.timeout(sharing.patience_s(self._size(wanted))),
                 store.peers.call(owner, "POST", f"sums/{self._name}/{self.round.number}?{query}") as response,
             ):
                 lead = await moving.read_lead(

@@ -80,17 +80,15 @@ class Job:
     def cost_of(self, shards: Iterable[int]) -> int:
         return sum(work_of(self._layout, self._layout.shards[number]).cost for number in shards)
 
-    def can_move(self, shards: Iterable[int]) -> bool:
-        """Whether their sums could, as far as the layout tells."""
-        return all(self._layout.shards[number].is_whole for number in shards)
-
     async def give_up(self, shards: Sequence[int]) -> tuple[list[Receipt], list[Accumulator]]:
         """After the step under way. Returns their sums with the uploads that those have, or neither."""
         async with self._adding:
             if self._has_summed or not self.shards.issuperset(shards):
                 raise Unavailable("those sums have ended", "gone")
+            if self._open:
+                self._open.keep(self.shards)
             self.shards.difference_update(shards)
-            if self._open and self.summed and all(total.can_move for total in self._open.of(shards)):
+            if self._open and self.summed and self._open.can_move(shards):
                 return self.summed.copy(), self._open.take_out(shards)
             return [], []
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from exactmerge.arithmetic import _integers
 from exactmerge.arithmetic.sums.accumulate import Accumulator, Stage
-from exactmerge.arithmetic.types import Array
+from exactmerge.arithmetic.types import Array, raw_bytes
 from exactmerge.errors import Damaged
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import Buffer
@@ -30,7 +30,7 @@ class Lead(Struct):
     summed: int = 0  # uploads. With none, no sums follow, and the taker begins them itself.
     made_of: str = ""  # names those and the version before
     stages: list[Stage] = []
-    shapes: list[tuple[int, ...]] = []  # of the arrays
+    shapes: list[tuple[str, tuple[int, ...]]] = []  # of the arrays, with their dtypes
 
 
 def _blocks(totals: Sequence[Accumulator]) -> Iterator[Array]:
@@ -39,8 +39,8 @@ def _blocks(totals: Sequence[Accumulator]) -> Iterator[Array]:
         yield from (array[first : first + step] for first in range(0, len(array), step))
 
 
-def _shapes(totals: Sequence[Accumulator]) -> list[tuple[int, ...]]:
-    return [array.shape for total in totals for array in total.arrays()]
+def _shapes(totals: Sequence[Accumulator]) -> list[tuple[str, tuple[int, ...]]]:
+    return [(array.dtype.name, array.shape) for total in totals for array in total.arrays()]
 
 
 async def pack(totals: Sequence[Accumulator], summed: int, made_of: str, run: Runner) -> AsyncIterator[Buffer]:
@@ -48,7 +48,7 @@ async def pack(totals: Sequence[Accumulator], summed: int, made_of: str, run: Ru
     hasher = blake3(lead)
 
     def flat(block: Array) -> Buffer:
-        hasher.update(data := np.ascontiguousarray(block).data.cast("B"))
+        hasher.update(data := raw_bytes(block))
         return data
 
     yield _SIZE.pack(len(lead)) + lead

@@ -102,11 +102,21 @@ class Sums:
         add(decoded)
 
     def of(self, numbers: Iterable[int]) -> list[Accumulator]:
-        return [self._totals[matrix] for number in numbers for matrix in self._shards[number].matrices]
+        return [self._totals[matrix] for matrix in self._matrices(numbers)]
+
+    def _matrices(self, numbers: Iterable[int]) -> list[int]:
+        return sorted({matrix for number in numbers for matrix in self._shards[number].matrices})
+
+    def can_move(self, numbers: Collection[int]) -> bool:
+        """Only with every shard that shares them."""
+        is_shared = set(self._matrices(numbers)).intersection(self._matrices(self._shards.keys() - {*numbers}))
+        return not is_shared and all(total.can_move for total in self.of(numbers))
 
     def take_out(self, numbers: Sequence[int]) -> list[Accumulator]:
-        """Of shards that have whole matrices. Not while `add` runs."""
-        totals = [self._totals.pop(matrix) for number in numbers for matrix in self._shards.pop(number).matrices]
+        """Sums that can move. Not while `add` runs."""
+        totals = [self._totals.pop(matrix) for matrix in self._matrices(numbers)]
+        for number in numbers:
+            del self._shards[number]
         self.keep(self._shards)
         return totals
 
