@@ -306,6 +306,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Where the time goes](where-the-time-goes.md)
 - [Evening out a national round](evening-out.md)
 - [The last uploads of a national round](last-uploads.md)
+- [Uploads that are late](late-uploads.md)
 - [The whole pilot](whole-pilot.md)
 - [A cut matrix goes to one worker](cut-matrices-in-workers.md)
 - [What the fixes of 0.6.0 cost the stand-in](cost-of-the-fixes.md)

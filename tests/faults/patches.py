@@ -12,8 +12,7 @@ from msgspec.structs import replace
 from exactmerge import failpoints
 from exactmerge.codec import patch
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.flow.admission import Unchecked
-from exactmerge.flow.constants import TICK_S
+from exactmerge.flow.constants import HEDGE_S, TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.speculation import Pace
 from exactmerge.formats.review import Obstacle
@@ -24,9 +23,9 @@ from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state import fencing
 from exactmerge.rounds.state.ledger import Is, Put, Transaction
 from exactmerge.rounds.state.view import Model, View
-from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget, spawn
 from exactmerge.server.gateway.overload import admission
+from exactmerge.server.gateway.overload.sending_on import SendingOn
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.gateway.upload import upload_batches
 from exactmerge.server.merger import deferring, fold_job, job, keeping, results, summing
@@ -252,17 +251,16 @@ def every_upload_in_a_batch() -> None:
 
 
 def send_uploads_on() -> None:
-    """Some uploads wait for their check as on a full node, and each that a tick finds waiting goes to another."""
+    """Some steps wait for their check as on a slow node, and each upload that it then holds goes to another."""
     compute, random = admission.Admission.compute, Random(secrets.token_hex())
 
     async def after_a_wait(self, left_s, work):
         upload = self._admitted.get(asyncio.current_task())
-        if upload and upload.may_move and not upload.has_begun and random.random() < 0.3:
-            upload.waits = Unchecked(upload.size, host.now(), left_s)
-            await asyncio.sleep(TICK_S)
+        if upload and upload.watch and random.random() < 0.3 / (1 + upload.age_s):
+            await asyncio.sleep(HEDGE_S + TICK_S)
         return await compute(self, left_s, work)
 
-    admission.Admission.compute, admission.to_send_on = after_a_wait, lambda *arguments: list(arguments[-1])
+    admission.Admission.compute, SendingOn._choose = after_a_wait, lambda *arguments: list(arguments[-1])
 
 
 def every_rare_path_of_a_merge() -> None:

@@ -4,20 +4,9 @@ from dataclasses import dataclass, field
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
-from exactmerge.flow.admission import (
-    IntakeMeter,
-    IntakeSample,
-    Reading,
-    Stream,
-    Unchecked,
-    Window,
-    self_paced,
-    to_send_on,
-)
+from exactmerge.flow.admission import IntakeMeter, IntakeSample, Reading, Stream, Window, self_paced
 from exactmerge.flow.constants import PROBE_BYTES, TICK_S
-from exactmerge.flow.fitness import UNKNOWN
 from exactmerge.flow.rates import Rate
 from exactmerge.limits import MIB
 
@@ -163,18 +152,3 @@ def intake(per_s):
 )
 def test_uploads_that_their_own_links_hold_back_leave_the_window_to_others(inside, per_s, places):
     assert Window(450 * MIB).size_beside(self_paced(inside, intake(per_s)), 2 * MIB) // BUFFER == places
-
-
-def peers_with(unchecked_bytes, has_queue=False):
-    return [replace(UNKNOWN, unchecked_bytes=unchecked_bytes, has_queue=has_queue)] * 3
-
-
-def test_a_full_node_sends_on_half_of_its_surplus_from_the_end_of_the_line():
-    waiting = {link_s: Unchecked(10, asked_at=2, link_s=link_s) for link_s in (9, 3, 5, 80)}
-    waiting["just asked"] = Unchecked(10, asked_at=9.5, link_s=1)
-    assert to_send_on(10, 165, 1, peers_with(80), waiting) == [3, 5]
-    assert to_send_on(10, 1000, 1, peers_with(0), waiting) == [3, 5, 9, 80]
-    assert to_send_on(10, 1000, 50, peers_with(0), waiting) == [3, 5, 9]  # The last would end sooner here.
-    assert to_send_on(10, 1000, 500, peers_with(0), waiting) == [3, 5]  # Their waits belie that rate.
-    for peers in (peers_with(110), peers_with(0, has_queue=True), []):
-        assert to_send_on(10, 165, 1, peers, waiting) == []

@@ -7,15 +7,16 @@ from msgspec.structs import replace
 from exactmerge.client.http import attempt
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.flow import admission, capacity, fitness, speculation
-from exactmerge.server.gateway.overload import admission as gateway_admission
+from exactmerge.server.gateway.overload.sending_on import SendingOn
 from exactmerge.server.node import membership
 from tests.simulation.cluster import Cluster
 
 
 def detection() -> None:
-    """No node finds that it is slow."""
+    """No node finds that it is slow, or late."""
     fitness.is_slow = lambda own, usual: False
     timing_by_the_wall()
+    sending_on()
 
 
 def timing_by_the_wall() -> None:
@@ -64,7 +65,7 @@ def growth() -> None:
 
 def sending_on() -> None:
     """A node keeps every upload that it has let in."""
-    gateway_admission.to_send_on = lambda *_: []
+    SendingOn._choose = lambda *_: []
 
 
 def weighing() -> None:

@@ -19,6 +19,7 @@ from exactmerge.formats.upload import Cover, upload_buffers
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.gateway.overload import admission
+from exactmerge.server.gateway.overload.sending_on import SendingOn
 from exactmerge.server.gateway.upload import starts
 from exactmerge.server.store import intake, writing
 from exactmerge.server.store.peers import Peers
@@ -101,7 +102,7 @@ def with_lines_that_never_move(cluster):
     def fits(budget, claim, fits=Budget._fits):
         return budget._what != "nothing" and fits(budget, claim)
 
-    Budget.claim, Budget._fits, admission.to_send_on = only_the_first, fits, lambda *figures: list(figures[-1])
+    Budget.claim, Budget._fits, SendingOn._choose = only_the_first, fits, lambda *figures: list(figures[-1])
     model.push("a")
     return model.status().accepted, cluster.world.errors, max(tries) - min(tries)
 

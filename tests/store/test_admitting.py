@@ -12,11 +12,14 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow import lateness
+from exactmerge.flow.admission import Stream
+from exactmerge.flow.capacity import Backlog
 from exactmerge.flow.fitness import UNKNOWN, Standing
 from exactmerge.flow.probes import Poll
 from exactmerge.rounds.state.view import View
 from exactmerge.server import host
-from exactmerge.server.gateway.overload import admission
+from exactmerge.server.gateway.overload import admission, sending_on
 from exactmerge.server.gateway.routes import internal
 from exactmerge.server.store import stopwatch
 from exactmerge.server.store.blobs import Store
@@ -107,34 +110,38 @@ async def test_an_upload_keeps_its_place_for_checks_as_it_nears_its_end_and_a_re
     assert checked == ["resumed", "long", "short"]
 
 
-async def test_only_a_sites_fresh_and_unchecked_upload_is_sent_on_and_only_once(monkeypatch):
-    monkeypatch.setattr(admission, "TICK_S", 0.01)
-    monkeypatch.setattr(admission, "to_send_on", lambda *figures: list(figures[-1]))
-    (gate, health), go_on, has_begun = gate_for(memory_bytes=1 << 30), threading.Event(), asyncio.Event()
-    pacing, at_hand = asyncio.create_task(gate.pace_a_burst()), []
+async def test_a_late_node_sends_on_what_it_holds_for_a_site_and_then_turns_each_new_site_away_once(monkeypatch):
+    for module, name in ((admission, "TICK_S"), (lateness, "HEDGE_S"), (sending_on, "HEDGE_S"), (sending_on, "LATE_S")):
+        monkeypatch.setattr(module, name, 0.01)
+    monkeypatch.setattr(lateness, "TICK_S", 0.001)
+    (gate, health), go_on = gate_for(memory_bytes=1 << 30), asyncio.Event()
+    health.peers_loads = lambda: [replace(UNKNOWN, uploads=Backlog(0, 1e9, 0.0))] * 2
+    pacing, is_in = asyncio.create_task(gate.pace_a_burst()), set()
 
-    async def upload(site, is_resumed=False):
-        async with gate.slot(100, 1, site=site, is_resumed=is_resumed):
-            if site == "begun":
-                await gate.compute(1, bool)
-                at_hand.extend(asyncio.create_task(gate.compute(0, lambda: go_on.wait(30))) for _ in range(2))
-                await asyncio.sleep(0)
-                has_begun.set()
-            await gate.compute(1, bool)
+    async def upload(site, is_awaited=False, unchecked_bytes=100, **options):
+        async with gate.slot(100, 1, site=site, **options):
+            with gate.streaming(stream := Stream(), 1):
+                stream.asked_at = host.now() if is_awaited else None
+                gate.note_checked(0, unchecked_bytes)
+                is_in.add(site)
+                await go_on.wait()
 
-    staying = [asyncio.create_task(upload("begun"))]
-    await has_begun.wait()
-    staying += [asyncio.create_task(upload(None)), asyncio.create_task(upload("cut", is_resumed=True))]
-    with pytest.raises(Unavailable) as refusal:
-        await asyncio.wait_for(upload("fresh"), 30)
-    staying.append(asyncio.create_task(upload("fresh")))
+    staying = [
+        upload(None),
+        upload("on a slow link", is_awaited=True),
+        upload("whole", unchecked_bytes=0),
+        upload("often moved", age_s=3600),
+    ]
+    staying = [asyncio.create_task(each) for each in staying]
+    leaving = [upload("fresh"), upload("begun", unchecked_bytes=50), upload("cut", is_resumed=True)]
+    refusals = await asyncio.wait_for(asyncio.gather(*leaving, return_exceptions=True), 30)
+    assert [refusal.code for refusal in refusals] == ["busy"] * 3
     with pytest.raises(Unavailable):
-        await asyncio.wait_for(upload("later"), 30)
-    while not (gate.is_behind and health.unchecked_bytes == 300):
-        await asyncio.sleep(0.01)
+        await upload("new")
+    assert "new" not in is_in
     go_on.set()
-    await asyncio.wait_for(asyncio.gather(*staying, *at_hand, pacing), 30)
-    assert refusal.value.code == "busy" and not gate.is_behind and not health.unchecked_bytes
+    await asyncio.wait_for(asyncio.gather(upload("new"), *staying, pacing), 30)
+    assert "new" in is_in and not health.uploads.unchecked_bytes
 
 
 async def test_the_largest_waiting_upload_is_let_in_first_and_every_way_out_frees_its_place():

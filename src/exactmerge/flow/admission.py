@@ -4,16 +4,15 @@ When sites are the limit, as clinics are, every one must be let in. When the nod
 begin at once, and those that wait can still go to a quicker node. A node cannot see which it is. So it finds out as TCP
 does: it doubles the window, keeps that only if its intake grows, and backs off when queues build up.
 An upload that has shown its own link to be its limit takes only memory, and no longer fills the window.
-So a node can be left with more than its share. It then sends on those that it has not begun to check.
+So a node can be left with more than its share. It then sends some on, by lateness.py.
 """
 
 import statistics
 from collections import deque
-from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple, TypeVar
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from exactmerge import limits
-from exactmerge.flow.capacity import Load
 from exactmerge.flow.constants import (
     BACK_OFF,
     CONGESTED_GROWTH,
@@ -21,7 +20,6 @@ from exactmerge.flow.constants import (
     FAST_PER_S,
     FEWEST_SAMPLES,
     FIRST_WINDOW_BYTES,
-    FULLER,
     GROWTH,
     HEDGE_S,
     LEAST_GAIN,
@@ -31,13 +29,10 @@ from exactmerge.flow.constants import (
     REDIRECTS_PER_S,
     RETRY_TICKS,
     SAMPLES,
-    SENT_ON_A_TICK,
     SLOW_STREAM_BYTES_PER_S,
     TICK_S,
 )
 from exactmerge.flow.rates import Rate
-
-K = TypeVar("K")
 
 
 class IntakeSample(NamedTuple):
@@ -69,18 +64,23 @@ class Stream:
     """One upload's speed while the node waits for its bytes. The node's own delays do not show in it."""
 
     def __init__(self) -> None:
-        self._bytes, self._waited_s = 0, 0.0
+        self.bytes, self._waited_s = 0, 0.0
+        self.asked_at: float | None = None  # while the node waits for its next bytes
+
+    def awaited_s(self, now: float) -> float:
+        return self._waited_s + (0.0 if self.asked_at is None else now - self.asked_at)
 
     def note(self, size: int, waited_s: float) -> None:
-        self._bytes += size
+        self.asked_at = None
+        self.bytes += size
         self._waited_s += waited_s
 
     def seconds_for(self, size: int) -> float:
-        return size * self._waited_s / max(1, self._bytes)
+        return size * self._waited_s / max(1, self.bytes)
 
     @property
     def is_slow(self) -> bool:
-        return self._waited_s >= TICK_S and self._bytes < SLOW_STREAM_BYTES_PER_S * self._waited_s
+        return self._waited_s >= TICK_S and self.bytes < SLOW_STREAM_BYTES_PER_S * self._waited_s
 
 
 def self_paced(buffers: Mapping[Stream, int], intake: Rate) -> list[int]:
@@ -223,32 +223,3 @@ class Window:
 def redirect_after_s(waiting: int, nodes: int) -> float:
     """How long an upload waits at a saturated node before it is told to try another."""
     return min(limits.QUEUE_S, max(HEDGE_S, waiting / REDIRECTS_PER_S)) if nodes > 1 else limits.QUEUE_S
-
-
-class Unchecked(NamedTuple):
-    """An upload that waits for its first check. Another node would lack only what it has sent so far."""
-
-    size: int
-    asked_at: float
-    link_s: float  # that its link needs for all of it
-
-
-def to_send_on(
-    now: float, own_bytes: int, bytes_per_s: float, peers: Collection[Load], waiting: Mapping[K, Unchecked]
-) -> list[K]:
-    """The uploads that a node gives up in one tick, if it has more unchecked bytes than its peers.
-
-    A slow node gets through its own more slowly, so that needs no weights. They are the last in line, if their links
-    can send them again in half the time that the line takes at `bytes_per_s`, or in the time that they have waited.
-    """
-    if all(load.has_queue for load in peers):
-        return []
-    surplus_bytes, chosen = own_bytes - FULLER * statistics.fmean(load.unchecked_bytes for load in peers), list[K]()
-    for key, upload in sorted(waiting.items(), key=lambda item: item[1].link_s):
-        waited_s = now - upload.asked_at
-        gains = waited_s > HEDGE_S and (2 * upload.link_s * bytes_per_s < own_bytes or upload.link_s < waited_s)
-        if gains and 2 * upload.size <= surplus_bytes and len(chosen) < SENT_ON_A_TICK:
-            chosen.append(key)
-            surplus_bytes -= 2 * upload.size  # A peer gains what this node loses.
-            own_bytes -= upload.size
-    return chosen

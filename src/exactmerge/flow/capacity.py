@@ -69,6 +69,21 @@ class Channel(Struct, frozen=True):
     delay_s: float | None  # of a probe, or of a sync
 
 
+class Backlog(Struct, frozen=True):
+    """Of the uploads that a node has let in."""
+
+    unchecked_bytes: int
+    bytes_per_s: float  # that it checks while they keep it busy; 0 until it has had one
+    link_s: float  # that the last of them still needs on its site's link
+
+    @property
+    def checks_s(self) -> float:
+        return self.unchecked_bytes / self.bytes_per_s if self.bytes_per_s else 0.0
+
+    def plus(self, size: int) -> "Backlog":
+        return Backlog(self.unchecked_bytes + size, self.bytes_per_s, self.link_s)
+
+
 class Load(Struct, frozen=True):
     link: Channel
     disk: Channel
@@ -76,7 +91,7 @@ class Load(Struct, frozen=True):
     core_flops: float | None = None  # just now
     busy_share: float = 0.0  # of its cores
     has_queue: bool = False  # of uploads
-    unchecked_bytes: int = 0  # of the uploads that it has let in, and has not begun to check
+    uploads: Backlog | None = None  # 0.10.1 does not say
 
 
 def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow import background
-from exactmerge.flow.capacity import Capacity, Channel, Load, OwnCapacity
+from exactmerge.flow.capacity import Backlog, Capacity, Channel, Load, OwnCapacity
 from exactmerge.flow.constants import DEGRADED_S, DOWNLOADS_FIRST_S, PROBE_BYTES, TICK_S, TRIFLE_BYTES
 from exactmerge.flow.fitness import Fitness, Retiming, SelfCheck, Standing
 from exactmerge.flow.probes import Probes
@@ -40,7 +40,7 @@ class Health:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self._node, self._mirror, self._disk, self._peers, self._meters = node, mirror, disk, peers, meters
         self.has_queue = False  # of uploads
-        self.unchecked_bytes = 0  # of those that were let in
+        self.uploads = Backlog(0, 0.0, 0.0)
         self.holds_up_a_publish = False  # by its merge, at the last tick
         self.in_line: Callable[[], int] = int  # for a place in that queue
         self.merge_backlog: Callable[[], float] = float  # in bytes
@@ -204,7 +204,7 @@ class Health:
         backlog_bytes = self._disk.awaited_bytes + self.merge_backlog()
         core_flops = self._capacity.core_flops and min(self._capacity.core_flops, self._retiming.core_flops)
         has_queue = self._keeps_uploads_waiting()
-        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s, has_queue, self.unchecked_bytes)
+        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s, has_queue, self.uploads)
 
     def peers_loads(self) -> list[Load]:
         """Of those that this node last asked, and that take uploads."""

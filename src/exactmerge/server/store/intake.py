@@ -57,7 +57,8 @@ class Source:
         """Nothing is copied. Use `join` for many bytes."""
         have = sum(map(len, self.held))
         while have < size:
-            asked_at, chunk = host.now(), await anext(self._chunks, None)
+            asked_at = self.stream.asked_at = host.now()
+            chunk = await anext(self._chunks, None)
             if chunk is None:
                 raise Cut("the body is cut short")
             self.stream.note(len(chunk), host.now() - asked_at)

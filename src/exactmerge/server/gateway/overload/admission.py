@@ -6,21 +6,11 @@ import socket
 import struct
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
-from dataclasses import dataclass
 from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.admission import (
-    IntakeMeter,
-    Reading,
-    Stream,
-    Unchecked,
-    Window,
-    redirect_after_s,
-    self_paced,
-    to_send_on,
-)
+from exactmerge.flow.admission import IntakeMeter, Reading, Stream, Window, redirect_after_s, self_paced
 from exactmerge.flow.constants import (
     AHEAD_STEPS_PER_S,
     LATELY_S,
@@ -32,6 +22,7 @@ from exactmerge.flow.constants import (
 from exactmerge.flow.retrying import Allowance
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget, Signal
+from exactmerge.server.gateway.overload.sending_on import Admitted, SendingOn
 from exactmerge.server.host import Threads
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.disk import STEP_BYTES
@@ -41,20 +32,6 @@ from exactmerge.server.store.meter import Meters
 T = TypeVar("T")
 
 RESUMED_S = 3600.0  # A resumed upload goes first, since its stored start hides its link's speed.
-
-
-@dataclass(eq=False)
-class _Admitted:
-    """An upload in the window."""
-
-    model: str
-    site: Hashable
-    size: int
-    eviction: asyncio.Timeout
-    may_move: bool  # to another node, until it `has_begun` to be checked
-    link_s: float  # the most that its link has seemed to need
-    waits: Unchecked | None = None
-    has_begun: bool = False
 
 
 class Admission:
@@ -69,9 +46,8 @@ class Admission:
         self.moved = Signal()  # when an upload ends
         self._ahead = Allowance(AHEAD_STEPS_PER_S * checkers.count, 0, AHEAD_STEPS_PER_S * checkers.count)
         self._streams: dict[Stream, int] = {}  # with their buffers' bytes
-        self._admitted: dict[object, _Admitted] = {}  # by their tasks
-        self._sent_on = set[Hashable]()  # sites, in this burst. One that comes back has nowhere else to go.
-        self._behind_until, self._begun_bytes = 0.0, 0  # The bytes are of the uploads that checks have begun on.
+        self._admitted: dict[object, Admitted] = {}  # by their tasks
+        self._sending_on, self._behind_until = SendingOn(checkers.count, mirror, health), 0.0
         health.evict, health.hang_up = self._evict, self._hang_up
 
     def has_enough_waiting(self, further_on: int = 0) -> bool:
@@ -102,10 +78,13 @@ class Admission:
         site: Hashable = None,
         is_resumed: bool = False,
         model: str = "",
+        age_s: float = 0.0,
     ) -> AsyncIterator[None]:
         """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
         self._expected.pop(site, None)
         self._health.check_not_degraded()
+        if self._sending_on.turns_away(site, size):
+            raise self._health.degraded()
         buffer_bytes = max(buffer_bytes, LEAST_SLOT_BYTES)
         try:
             async with asyncio.timeout(None) as eviction, AsyncExitStack() as stack:
@@ -116,9 +95,8 @@ class Admission:
                 await self._wait(stack, model, math.inf if is_resumed else size, buffer_bytes)
                 self._intake.hold(host.now(), buffer_bytes)
                 stack.callback(lambda: self._intake.hold(host.now(), -buffer_bytes))
-                may_move, link_s = bool(site) and site not in self._sent_on, RESUMED_S * is_resumed
-                task = asyncio.current_task()
-                self._admitted[task] = _Admitted(model, site, size, eviction, may_move and not is_resumed, link_s)
+                task, link_s = asyncio.current_task(), RESUMED_S * is_resumed
+                self._admitted[task] = Admitted(model, site, size, eviction, is_resumed, age_s, host.now(), link_s)
                 stack.callback(self._admitted.pop, task)
                 yield
         except TimeoutError:
@@ -130,10 +108,17 @@ class Admission:
     def streaming(self, stream: Stream, buffer_bytes: int) -> Iterator[None]:
         """Within a `slot`, for an upload that is long enough to show its link's speed."""
         self._streams[stream] = max(buffer_bytes, LEAST_SLOT_BYTES)
+        if upload := self._admitted.get(asyncio.current_task()):
+            self._sending_on.watch(upload, stream)
         try:
             yield
         finally:
             del self._streams[stream]
+
+    def note_checked(self, size: int, unchecked_bytes: int) -> None:
+        """Within a `slot`: so many more of its upload's bytes have passed, and so many are left."""
+        if upload := self._admitted.get(asyncio.current_task()):
+            self._sending_on.note_checked(upload, size, unchecked_bytes)
 
     async def compute(self, left_s: float, work: Callable[[], T]) -> T:
         """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease.
@@ -144,12 +129,8 @@ class Admission:
         self._intake.count_checks(1)
         if upload := self._admitted.get(asyncio.current_task()):
             left_s = upload.link_s = max(upload.link_s, left_s)
-            upload.waits = Unchecked(upload.size, host.now(), left_s)
         try:
             async with self._checking.claim(1, None, int(1e6 * left_s), upload.model if upload else ""):
-                if upload and not upload.has_begun:
-                    upload.has_begun = True
-                    self._begun_bytes += upload.size
                 return await self._checkers.run(work)
         finally:
             self._intake.count_checks(-1)
@@ -172,15 +153,6 @@ class Admission:
             for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
                 eviction.reschedule(0)
 
-    def _send_some_on(self, bytes_per_s: float) -> None:
-        health, unchecked = self._health, [each for each in self._admitted.values() if not each.has_begun]
-        health.unchecked_bytes = sum(each.size for each in unchecked)
-        waiting = {each: each.waits for each in unchecked if each.waits and each.may_move}
-        for upload in to_send_on(host.now(), health.unchecked_bytes, bytes_per_s, health.peers_loads(), waiting):
-            if not upload.eviction.expired():
-                self._sent_on.add(upload.site)
-                upload.eviction.reschedule(0)
-
     def _hang_up(self) -> None:
         """Sends the sites away without the loop. They take it for a cut, and resume elsewhere."""
         for connection in filter(None, list(self._under_way.values())):
@@ -195,7 +167,8 @@ class Admission:
     async def pace_a_burst(self) -> None:
         """From the next upload until none is left."""
         await self._began.until(lambda: self._under_way, None)
-        health, began_at = self._health, host.now()
+        health = self._health
+        self._sending_on.begin()
         self._intake.begin_tick(self._reading())
         while self._under_way:
             await asyncio.sleep(TICK_S)
@@ -209,9 +182,10 @@ class Admission:
             self._window.observe(sample, health.weight)
             slow = self_paced(self._streams, self._meters.received.rate)
             self._budget.resize(self._window.size_beside(slow, STEP_BYTES))
-            self._send_some_on(self._begun_bytes / (host.now() - began_at))
+            self._sending_on.tick(self._admitted.values())
             if sample.has_queue or not self._window.capacity:
                 health.learn_intake(self._window.capacity)
-        self._sent_on, self._behind_until, self._begun_bytes, health.unchecked_bytes = set(), 0.0, 0, 0
+        self._behind_until = 0.0
+        self._sending_on.end()
         self._window.settle(health.weight)
         self._budget.resize(self._window.size)

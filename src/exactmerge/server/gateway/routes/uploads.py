@@ -72,8 +72,10 @@ async def put_upload(call: Call) -> Receipt:
     async def take(has_waited: bool) -> Receipt:
         if has_waited and (receipt := await incoming.receipt()):
             return receipt
-        buffer = buffer_bytes(layout, size)
-        async with services.admission.slot(size, buffer, sender, call.caller, is_resumed, call.model.name):
+        buffer, model = buffer_bytes(layout, size), call.model.name
+        async with services.admission.slot(
+            size, buffer, sender, call.caller, is_resumed, model, asked.waited
+        ):
             try:
                 return await incoming.accept(this_try.source, size)
             except (Damaged, BadPrefix) as error:

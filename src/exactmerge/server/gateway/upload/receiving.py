@@ -96,6 +96,7 @@ class Arrival:
                     records = await source.take(header.total_size - header.offsets[1])
                 if records is not None:
                     _note_whole(source)
+                    services.admission.note_checked(header.total_size, 0)
                     return await self._in_a_batch(cover, records)
             return await self._streamed(cover, source, unkept)
 
@@ -120,6 +121,7 @@ class Arrival:
         inherited_bytes = self.header.offsets[progress.part] if partial.written else 0
         if isinstance(source, Resumable):
             source.go_on_from(partial.written, progress)
+        self.services.admission.note_checked(0, size - inherited_bytes)
 
         def copy() -> None:
             copying[:] = [spawn(store.writer.copy_out(blob, size, "upload", partial.follow))]
@@ -201,6 +203,7 @@ class Arrival:
                 on = functools.partial(services.admission.compute, source.stream.seconds_for(partial.size - start))
                 await partial.append(functools.partial(prepare, parts, chunks, stored, judge), on)
                 del chunks
+            services.admission.note_checked(end - start, partial.size - end)
             self.check_wanted()
             if partial.written == end:
                 checked()

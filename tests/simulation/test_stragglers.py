@@ -1,9 +1,7 @@
-"""An open bug: a node that slows down keeps the uploads that it has begun to check, and the round waits for it."""
+"""A node that slows down in a round does not hold its uploads."""
 
 import math
 import time
-
-import pytest
 
 from tests.simulation import timing
 from tests.simulation.runner import simulate
@@ -32,6 +30,5 @@ def sites_without_receipts(cluster, share):
     return sum(math.isnan(member.acknowledged_s) for member in federation.members)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload whose checks have begun is never sent on")
 def test_the_uploads_of_a_node_that_is_not_slow_enough_to_step_aside_move_to_idle_ones():
     assert simulate(sites_without_receipts, 0.22, seed=3, scale=1024) == 0
