@@ -26,9 +26,7 @@ def peer(*backlog, has_queue=False):
 
 
 @given(st.lists(paces, min_size=1, max_size=40), rates, rates, st.integers(0, 2000), st.integers(1, 63))
-def test_a_moved_upload_and_the_peers_work_end_before_this_node_would_have(
-    uploads, own, usual, their_mb, peers
-):
+def test_a_moved_upload_and_the_peers_work_end_before_this_node_would_have(uploads, own, usual, their_mb, peers):
     comparison = Comparison(backlog_of(uploads, own), Backlog(their_mb * MB, usual, 0.0), 4, 1.0)
     chosen = [uploads[key] for key in comparison.to_send_on(dict(enumerate(uploads)), peers)]
     assert len(chosen) <= SENT_ON_A_TICK

@@ -73,9 +73,7 @@ async def put_upload(call: Call) -> Receipt:
         if has_waited and (receipt := await incoming.receipt()):
             return receipt
         buffer, model = buffer_bytes(layout, size), call.model.name
-        async with services.admission.slot(
-            size, buffer, sender, call.caller, is_resumed, model, asked.waited
-        ):
+        async with services.admission.slot(size, buffer, sender, call.caller, is_resumed, model, asked.waited):
             try:
                 return await incoming.accept(this_try.source, size)
             except (Damaged, BadPrefix) as error:
