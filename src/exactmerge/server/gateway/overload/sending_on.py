@@ -76,8 +76,8 @@ class SendingOn:
 
     def _choose(self, now: float, age_s: float, movable: Mapping[Admitted, Pace]) -> list[Admitted]:
         own = self._health.uploads
-        usual = usual_backlog(self._peers, own)
-        self._comparison = usual and Comparison(own, usual, self._checkers, HEDGE_S + SLACK_SHARE * age_s)
+        usual, slack_s = usual_backlog(self._peers, own), HEDGE_S + SLACK_SHARE * age_s
+        self._comparison = Comparison(own, usual, self._checkers, slack_s) if usual else None
         if not (self._comparison and self._comparison.is_late):
             self._late_since = math.inf
             return []
