@@ -65,6 +65,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Fewer instructions for the integer products](fewer-products.md)
 - [The integer products with AMX](amx.md)
 - [Products that keep more of a core busy](paired-products.md)
+- [Where a node's CPU goes](cpu-of-a-node.md)
 - [Checking every rank's start by a sample](sampled-starts.md)
 - [The spill, and promise 6 without the weights](spill.md)
 - [Renewing the grid only where it pays](renewing-the-grid.md)
