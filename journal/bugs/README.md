@@ -58,6 +58,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A component with tiny values was dropped by the rounding](tiny-factor-rounding.md)
 - [A tiny head was left out of what sites pulled](tiny-head-dropped.md)
 - [An update with a tiny scale was merged as zero](tiny-scale-is-merged-as-zero.md)
+- [A batch could be balanced twice](batch-balanced-twice.md)
 
 ## Rounds, policies and status
 

@@ -12,6 +12,7 @@ from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import Factors
 from tests.arithmetic import twin
 from tests.arithmetic.common.accumulate import any_site
+from tests.arithmetic.common.counts import counted
 
 pytestmark = pytest.mark.skipif("avx512" not in _kernels.instruction_sets(), reason="this processor has no AVX-512")
 
@@ -105,3 +106,22 @@ def test_untrained_sites_give_exactly_zero():
     head = first_head(64, 64, 64, 0)
     untrained = Factors(np.zeros((64, 64), np.float32), head.a.astype(np.float32), 2.0, 64)
     assert twin.merge([(untrained, 5)] * 10, head, 50).norm == 0
+
+
+def test_a_tile_is_exact_after_another_has_failed_to_plan_the_last_products(monkeypatch):
+    """The float64 batch is balanced by then, and must not be balanced again."""
+    rng = np.random.default_rng(0)
+    head, tiles = twin.random_head(rng, (256, 200), 16), [range(128), range(128, 256)]
+    sites = [(twin.trained(rng, head, 16), 3) for _ in range(20)] + [counted(rng, head, 16, 5)]
+    total = Accumulator(head, 1, tiles)
+    total.add_all(sites)
+    total.close(100)
+
+    def no_memory(_):
+        raise MemoryError
+
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr(batches.IntegerBatch, "products", no_memory)
+        total.mean(tiles[0])
+    exact = twin.mean([*sites[:-1], (sites[-1][0].factors(head), 5)], head, 100)[128:]
+    assert twin.size(total.mean(tiles[1]).update - exact) <= 1e-10 * twin.size(exact)

@@ -62,7 +62,10 @@ class Batch(ABC):
 
     @abstractmethod
     def products(self) -> list[Product]:
-        """Of all that is stacked. They must be made before anything more is. Ask only once, and not for `factors`."""
+        """Of all that is stacked. They must be made before anything more is.
+
+        From here until `clear`, the batch has no `factors` or `arrays`.
+        """
 
     def products_for_room(self) -> list[Product]:
         """Likewise, but some components may stay stacked. `clear` then leaves room for any site."""
@@ -99,6 +102,10 @@ class FloatBatch(Batch):
         for array in (self._drift, self._probes, self._images):
             array.fill(0)
         self._probes[:, :columns] = probes
+        self._terms: list[Array] = []  # of the rows and of the columns, while the panels are balanced
+
+    def clear(self) -> None:
+        self.depth, self._terms = 0, []
 
     def stack(self, sites: Sequence[tuple[Factors, int]]) -> None:
         jobs, sums = [], (self._start, self._drift, self._probes, self._images)
@@ -121,12 +128,20 @@ class FloatBatch(Batch):
 
         if min(panels.rows, panels.columns) < PAIRING_SIDE or not _kernels.gains_by_pairs():
             return _by_rows(multiply)
-        of_rows, of_columns = (np.empty((len(side), 2 * side.shape[2])) for side in (panels.left, panels.right))
-        _kernels.balance(panels, self.depth, of_rows, of_columns)
+        if not self._terms:
+            made = [np.empty((len(side), 2 * side.shape[2])) for side in (panels.left, panels.right)]
+            _kernels.balance(panels, self.depth, made[0], made[1])
+            self._terms = made
+        of_rows, of_columns = self._terms
         return _by_rows(multiply_in_pairs)
 
+    def _stacked(self) -> list[Array]:
+        if self._terms:
+            raise ValueError("this batch is balanced for its products")
+        return [side[:, : self.depth] for side in (self._panels.left, self._panels.right)]
+
     def factors(self, scale: float) -> Pair:
-        left, right = (side[:, : self.depth].transpose(0, 2, 1).copy() for side in self._panels[:2])
+        left, right = (side.transpose(0, 2, 1).copy() for side in self._stacked())
         left *= scale
         return left.reshape(-1, self.depth)[: self._panels.rows], right.reshape(-1, self.depth)[
             : self._panels.columns
@@ -143,7 +158,7 @@ class FloatBatch(Batch):
         images += self._images.transpose(0, 2, 1).reshape(-1, PROBES)[: self._panels.rows]
 
     def arrays(self) -> list[Array]:
-        return [self._panels.left[:, : self.depth], self._panels.right[:, : self.depth], self._drift, self._images]
+        return [*self._stacked(), self._drift, self._images]
 
 
 class IntegerBatch(Batch):
