@@ -65,12 +65,22 @@ def write_reserved(path: Path, content: bytes) -> None:
 
 
 def _overwrite(path: Path, content: bytes, room: int, is_read: bool = True) -> None:
-    """In place. The file then has `room` bytes, or as many as the disk allows. Unless it `is_read`, only they last."""
-    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
-        size = os.fstat(file.fileno()).st_size
-        file.write(content.ljust(min(size, room)))
-        file.truncate()
-        with suppress(OSError):
-            os.write(file.fileno(), b" " * (room - file.tell()))
+    """In place. The file then has `room` bytes, or as many as the disk allows. Unless it `is_read`, only they last.
+
+    Each call of the system may wait milliseconds for the interpreter, and a file object would make twice as many.
+    """
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        size = os.fstat(descriptor).st_size
+        rest = memoryview(padded := content.ljust(min(size, room)))
+        while rest:
+            rest = rest[os.write(descriptor, rest) :]
+        if size > room:
+            os.ftruncate(descriptor, room)
+        elif size < room:
+            with suppress(OSError):
+                os.write(descriptor, b" " * (room - len(padded)))
         if is_read or size < room:
-            os.fsync(file.fileno())
+            os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -16,6 +16,7 @@ from exactmerge.server.store.peers import ASK_S, WITNESS_PATH, Peers
 from exactmerge.server.store.witness.ledger_checkpoint import Memory
 
 ASKED_FIRST = 2  # nodes, of which the quicker counts. After a failure all are asked.
+QUESTIONS_AT_ONCE = 3  # outside a rush. A write that waited for an earlier one's answer would take two round trips.
 SILENT_S = 10.0  # without any answer, after which the caller is better off at another node
 
 
@@ -25,7 +26,7 @@ class Confirmer:
         self._seconded_to = 0  # the last revision that another node is known to have saved
         self._has_failed = False  # the last time that others were asked
         self._answered_at = 0.0  # if only that its disk is still at it
-        self._asking: asyncio.Task[None] | None = None
+        self._asking: dict[asyncio.Task[None], int] = {}  # with the revisions that they name, the oldest first
 
     async def confirm(self, revision: int, patience_s: float) -> None:
         """Raises Unavailable unless the write at this revision is safe. The patience is for each of the two disks."""
@@ -33,7 +34,7 @@ class Confirmer:
         began = host.now()
         while not self._is_seconded(revision):
             deadline = min(began + patience_s, max(began, self._answered_at) + SILENT_S)
-            if not (self._others() and await self._has_asked(deadline)):
+            if not (self._others() and await self._has_asked(revision, deadline)):
                 raise Unavailable(
                     f"no node but {self._node} has taken a note of it. It takes a second node that is up and whose "
                     "disk works",
@@ -49,7 +50,7 @@ class Confirmer:
         deadline = host.now() + patience_s
         with suppress(Unavailable):
             await self._save_own(revision, patience_s)
-        while not (self._is_seconded(revision) or self._has_failed) and await self._has_asked(deadline):
+        while not (self._is_seconded(revision) or self._has_failed) and await self._has_asked(revision, deadline):
             pass
         await self._mirror.changed.until(lambda: self._mirror.view.revision >= revision, deadline - host.now())
 
@@ -62,7 +63,7 @@ class Confirmer:
 
     async def _save_own(self, revision: int, patience_s: float) -> None:
         if not self._is_seconded(revision):
-            self._ask()
+            self._ask(revision)
         if not await self._memory.has_saved(revision, patience_s):
             raise Unavailable(
                 f"the disk of node {self._node} has not taken a note of it. Mend the disk or make room", "disk_full"
@@ -74,20 +75,26 @@ class Confirmer:
     def _others(self) -> list[str]:
         return sorted(self._mirror.view.live - {self._node})
 
-    def _ask(self) -> "asyncio.Task[None]":
-        """Callers share it, so a rush costs one call at a time."""
-        if self._asking is None or self._asking.done():
-            self._asking = spawn(self._ask_others())
-        return self._asking
+    def _ask(self, revision: int) -> "asyncio.Task[None]":
+        """Callers share a question, so a rush costs one call at a time."""
+        position = self._mirror.position
+        self._asking = {task: named for task, named in self._asking.items() if not task.done()}
+        for task, named in self._asking.items():
+            if named >= min(revision, position.revision):
+                return task
+        if len(self._asking) >= (1 if self._mirror.is_in_a_rush or self._has_failed else QUESTIONS_AT_ONCE):
+            return next(iter(self._asking))
+        self._asking[task := spawn(self._ask_others(position))] = position.revision
+        return task
 
-    async def _has_asked(self, deadline: float) -> bool:
+    async def _has_asked(self, revision: int, deadline: float) -> bool:
         if host.now() >= deadline:
             return False
-        done, _ = await asyncio.wait([self._ask()], timeout=deadline - host.now())
+        done, _ = await asyncio.wait([self._ask(revision)], timeout=deadline - host.now())
         return bool(done)
 
-    async def _ask_others(self) -> None:
-        position, nodes = self._mirror.position, self._others()
+    async def _ask_others(self, position: Position) -> None:
+        nodes = self._others()
         if not self._has_failed:
             nodes = self._peers.healthiest(nodes)
             nodes = host.random().sample(nodes, min(ASKED_FIRST, len(nodes)))
