@@ -66,7 +66,7 @@ def test_a_nodes_share_of_the_clinics_does_not_wait_and_four_times_as_many_hardl
         assert play(window, uploads).longest_wait_s <= longest_wait_s
 
 
-@pytest.mark.parametrize("sign", [{"queueing_s": 0.8}, {"waits_for_cores": True}])
+@pytest.mark.parametrize("sign", [{"queueing_s": 0.8}, {"waits_for_cores": True}, {"waits_for_disk": True}])
 def test_an_overloaded_node_whose_intake_falls_takes_in_fewer_but_never_queues_its_share_of_clinics(narrowed, sign):
     for window, least in ((narrowed, 12), (Window(450 * MIB), 40)):
         window.size = 200 * BUFFER

@@ -48,3 +48,23 @@ def rush(cluster):
 
 def test_a_rush_that_the_disks_need_30_s_for_is_not_written_again():
     assert 1.9 < simulate(rush, scale=256) < 2.3
+
+
+def long_rush(cluster):
+    """Returns the most uploads that were ever on their way to the disk."""
+    (node,), most = cluster.add_nodes(1, copies=1), [0]
+    federation = Federation(cluster, 2 * SITES, 2, RUSH, [64])
+
+    def watch():
+        node.machine.hardware = replace(node.machine.hardware, disk=2 * SITES * UPLOAD_BYTES / 20)
+        for _ in range(30):
+            time.sleep(0.5)
+            most.append(len(node.node.store.disk.arriving))
+        node.slow_down()
+
+    federation.round(at_start=watch, rest_s=3)
+    return max(most)
+
+
+def test_a_node_whose_disk_is_behind_lets_no_more_uploads_in():
+    assert simulate(long_rush, scale=256) <= SITES

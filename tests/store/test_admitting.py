@@ -30,7 +30,7 @@ from exactmerge.server.store.meter import Meters
 def gate_for(nodes="abc", memory_bytes=1):
     """By default with room for one upload, and one core."""
     mirror, meters = SimpleNamespace(view=View(fit=frozenset(nodes))), Meters()
-    health = Health("a", mirror, SimpleNamespace(awaited_bytes=0), None, meters)
+    health = Health("a", mirror, SimpleNamespace(awaited_bytes=0, is_behind=False), None, meters)
     return admission.Admission(memory_bytes, mirror, meters, health, host.Threads(1, "check")), health
 
 
@@ -53,7 +53,7 @@ async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_need
 async def test_a_throttled_node_sends_its_sites_away_while_its_loop_stands_still(monkeypatch):
     monkeypatch.setattr(stopwatch, "wall_flops", lambda: 10e9)
     (gate, health), (ours, sites) = gate_for(), socket.socketpair()
-    health._disk = SimpleNamespace(waiters=host.Threads(1, "sync"))
+    health._disk.waiters = host.Threads(1, "sync")
     health._check.usual, health._working_as = replace(UNKNOWN, core_flops=100e9), Standing(8, 7, 0, 3, 2)
     transport, _ = await asyncio.get_running_loop().connect_accepted_socket(asyncio.Protocol, ours)
     with sites, closing(transport):

@@ -44,6 +44,7 @@ class IntakeSample(NamedTuple):
     intake: float  # from sites and peers, since all share the link
     queueing_s: float = 0.0  # by which the link or the loop holds things up
     waits_for_cores: bool = False  # all through the tick
+    waits_for_disk: bool = False
 
     @property
     def is_congested(self) -> bool:
@@ -52,7 +53,7 @@ class IntakeSample(NamedTuple):
 
     @property
     def is_overloaded(self) -> bool:
-        return self.waits_for_cores or self.queueing_s > TICK_S
+        return self.waits_for_cores or self.waits_for_disk or self.queueing_s > TICK_S
 
     @property
     def speed(self) -> float:

@@ -174,6 +174,7 @@ class Admission:
             await asyncio.sleep(TICK_S)
             health.has_queue = self._budget.waiting > 0
             sample = self._intake.end_tick(self._reading(), health.has_queue, health.queueing_s)
+            sample = sample._replace(waits_for_disk=health.waits_for_disk)
             if sample.has_queue or sample.waits_for_cores:
                 self._behind_until = host.now() + LATELY_S
             if health.is_degraded():
