@@ -8,14 +8,16 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.rounds.state.ledger import Put, Transaction
-from exactmerge.server.ledger import sqlite
+from exactmerge.server.ledger import sqlite, sqlite_tables, sqlite_writer
 from exactmerge.server.ledger.sqlite import SqliteLedger
+from exactmerge.server.ledger.sqlite_tables import Tables
 
 # Commits pairs of keys for ever, and prints each acknowledgement.
 WRITER = """
@@ -133,3 +135,21 @@ async def test_the_writing_process_is_replaced_if_it_dies_and_ends_with_its_ledg
     (second,) = writers()
     await ledger.close()
     assert psutil.wait_procs([second], timeout=30)[1] == []
+
+
+def test_the_time_for_which_the_disk_stalls_does_not_count_against_a_lease(tmp_path, monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    for module in (sqlite_tables, sqlite_writer):
+        monkeypatch.setattr(module, "time", clock)
+
+    def leases_after(seconds, work=Tables.revision):
+        clock.now += seconds
+        writer.run([(work, 1e9)])
+        return writer._tables._run("SELECT count(*) FROM leases").fetchone()[0]
+
+    def stall(_):
+        clock.now += 5
+
+    with closing(sqlite_writer.Writer(tmp_path / "ledger")) as writer:
+        leases_after(0, lambda tables: tables.grant(3))
+        assert [leases_after(0.5, stall), leases_after(1), leases_after(1), leases_after(1)] == [1, 1, 1, 0]

@@ -166,7 +166,7 @@ class SqliteLedger:
                 changes = await poller.worker.call(poller.wait)
                 if changes is None:
                     # Every write ends the leases that are due. When nobody writes, the watchers see to it.
-                    await self._writer.call(Tables.expire)
+                    await self._writer.call(Tables.revision)
                 elif changes:
                     yield changes
         finally:

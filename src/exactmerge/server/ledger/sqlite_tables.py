@@ -26,7 +26,7 @@ SCHEMA = (
 )
 
 # Processes on one machine share the monotonic clock. A renewal far in its future was made before a reboot.
-EXPIRED_LEASES = "SELECT id FROM leases WHERE abs(? - renewed_s) > ttl_s"
+EXPIRED_LEASES = "SELECT id FROM leases WHERE abs(? - renewed_s) > ttl_s + ?"
 # As one value, since sqlite3 lets go of the interpreter for each row and column. Rows are numbered as they are written.
 CHANGES = """
     SELECT (SELECT compacted FROM progress), (SELECT revision FROM progress), group_concat(
@@ -102,8 +102,8 @@ class Tables:
     def replaced(self) -> Unavailable:
         return Unavailable(f"the ledger {self._path} was replaced by another copy while it was in use")
 
-    def expired_leases(self) -> list[int]:
-        return [lease for (lease,) in self._run(EXPIRED_LEASES, (time.monotonic(),))]
+    def expired_leases(self, grace_s: float = 0.0) -> list[int]:
+        return [lease for (lease,) in self._run(EXPIRED_LEASES, (time.monotonic(), grace_s))]
 
     # The methods below run inside the writer's transaction.
 
@@ -125,8 +125,8 @@ class Tables:
         renewed = self._run("UPDATE leases SET renewed_s = ? WHERE id = ?", (time.monotonic(), lease)).rowcount
         return self.revision() if renewed else None
 
-    def expire(self) -> None:
-        for lease in self.expired_leases():
+    def expire(self, grace_s: float) -> None:
+        for lease in self.expired_leases(grace_s):
             self._run("DELETE FROM leases WHERE id = ?", (lease,))
             self._record(self.revision() + 1, self._delete("lease = ?", lease))
 

@@ -16,6 +16,7 @@ from typing import IO, Any, cast
 from exactmerge.server.ledger.sqlite_tables import Tables
 
 ROOT = Path(__file__).parents[3]  # From there the child imports this very package.
+EXCUSED_S = 3.0  # after a slow write, in which the renewals that it has held up may still come
 
 Call = tuple[Callable[[Tables], Any], float]  # and the monotonic time at which its caller gives up
 
@@ -24,17 +25,27 @@ class Writer:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._tables: Tables | None = None
+        self._lately: list[tuple[float, float]] = []  # when each write was asked for, and when it ended
 
     def run(self, calls: Sequence[Call]) -> list[Any]:
         """All under one sync. Returns each call's result or exception."""
+        asked_at = time.monotonic()
         try:
             with self._locked(), (tables := self._open()).transaction("IMMEDIATE"):
                 results = [work(tables) if time.monotonic() < end_s else TimeoutError() for work, end_s in calls]
                 # Last, so that a renewal which waited for the lock still counts.
-                tables.expire()
+                tables.expire(self._stalled_s(asked_at))
         except Exception as error:
             return [error] * len(calls)
+        finally:
+            self._lately = [times for times in self._lately if times[1] > asked_at - EXCUSED_S]
+            self._lately.append((asked_at, time.monotonic()))
         return results
+
+    def _stalled_s(self, asked_at: float) -> float:
+        """The longest that a write has lately taken. No node could renew its lease meanwhile."""
+        ended_s = [end - start for start, end in self._lately if end > asked_at - EXCUSED_S]
+        return max([time.monotonic() - asked_at, *ended_s])
 
     def close(self) -> None:
         if self._tables:
