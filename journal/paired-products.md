@@ -1,6 +1,6 @@
 # Products that keep more of a core busy
 
-The integer products are 10% quicker on Zen 5, and the float64 products 14%. Both give the same bytes as before. The sums beside the integer products take half of their time.
+The integer products are 10% quicker on Zen 5, and the float64 products 14%. On Zen 4, pairs add 7 to 20% to the integer products' rate, and lose 18% in float64. Both give the same bytes as before. The sums beside the integer products take half of their time.
 
 ## The problem
 
@@ -34,14 +34,18 @@ With VNNI, two of an AMD core's four vector units stand idle. A bare loop ran at
 | **Two of four**, which is a run | 1.33 | 1.07 to 1.25 |
 
 In the real kernel Zen 5 gained 5% with one thread busy, and lost 13% with four (`code/paired_rates.py`). Two threads share each core's front end, and pairs take more instructions.
-Zen 4 takes twice as long for each vector instruction and no longer for the rest, so only it is given pairs. Intel's cores add in the units that multiply.
+Zen 4 takes twice as long for each vector instruction and no longer for the rest, so only it is given pairs. One idle server gave 446 Gop/s in place of 373 with one thread, and 356 in place of 333 with four, in a single run each.
+Intel's cores add in the units that multiply.
 
 A pair's sums must fit 8 bits. Packing notes each component's peak in each band and panel, and one addition of two 64-bit words then shows whether a run is safe. The others are multiplied out.
 Counts with an RMS over 22 would take that way too often, and are not paired.
 
-## Pairs in float64
+## Pairs in float64, which lost
 
-At the brief's size with lossless uploads, the float64 products are nearly half of a Zen 4 node's CPU, and that kernel is at its multiplications' limit. Two of every three components are paired, where both sides of a matrix have 2,048 or more.
+**On Zen 4 they ran at 43 GFLOPS, and the plain kernel at 52. With four threads it was 40 and 49.** A node of the brief's size took 222 CPU s with them, and 203 in the run before, which also lacked other changes.
+We had expected a third more from its idle adders, on the strength of Zen 5's bare loop, and do not know what holds Zen 4 back. On Zen 5 they gained nothing. [The patch](code/float_pairs.patch) has the code and its tests.
+
+At the brief's size with lossless uploads, the float64 products are nearly half of a Zen 4 node's CPU, and that kernel is at its multiplications' limit. We paired two of every three components, where both sides of a matrix have 2,048 or more.
 
 Adding the two sides' values would drown the smaller, so a batch is first scaled by powers of two. With u = 2^-53, and C the sum of the components' norms:
 

@@ -1,4 +1,7 @@
-"""The products' rates with and without pairs, in turns, with so many threads busy: python paired_rates.py THREADS."""
+"""The products' rates with and without pairs, in turns, with so many threads busy: python paired_rates.py THREADS.
+
+Those in float64 need float_pairs.patch.
+"""
 
 import sys
 import time
@@ -50,6 +53,6 @@ def rates(product):
 
 tune_process()
 with ThreadPoolExecutor(threads := int(sys.argv[1])) as pool:
-    for product in (floats, integers):
+    for product in (floats, integers) if hasattr(_kernels, "balance") else (integers,):
         plain, paired = np.median(np.vstack(list(pool.map(rates, [product] * threads))), axis=0)
         print(f"{product.__name__}, Gop/s a thread: plain {plain:.0f}, in pairs {paired:.0f}")

@@ -2,7 +2,6 @@
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <stdbool.h>
 #include <stdlib.h>
 
 #include "../_runs.h"
@@ -29,7 +28,6 @@
 #ifdef __x86_64__
 #include <immintrin.h>
 
-#include "native/adders.h"
 #include "native/spill_vnni.h"
 
 #define SET avx2
@@ -53,8 +51,6 @@
 #define LARGER _mm512_max_pd
 #define FROM_INTS(v) _mm512_cvtepi32_pd((__m256i)(v))
 #include "native/loops.h"
-
-#include "native/pairs_avx512.h"
 #endif
 
 /* Getting the GIL back can take milliseconds, so a pass of a few microseconds keeps it. */
@@ -566,53 +562,6 @@ static PyObject *multiply(PyObject *self, PyObject *args) {
     return finish(buffers, 3, fits);
 }
 
-#ifdef __x86_64__
-static PyObject *gains_by_pairs(PyObject *self, PyObject *unused) {
-    return PyBool_FromLong(kernels == &kernels_avx512 && has_idle_adders());
-}
-
-/* The buffers are the two sides' panels, and then their terms. */
-static int take_balanced(Panels *panels, Size depth, const Py_buffer *buffers) {
-    return kernels == &kernels_avx512 && take_panels(panels, buffers, buffers + 1, F64) &&
-           within(depth, 1, panels->capacity) && holds(buffers + 2, 2 * padded(panels->rows, PANEL_ROWS), F64) &&
-           holds(buffers + 3, 2 * padded(panels->columns, PANEL_COLUMNS), F64);
-}
-
-static PyObject *balance(PyObject *self, PyObject *args) {
-    Py_buffer buffers[4];
-    Panels panels;
-    Size depth;
-    if (!PyArg_ParseTuple(args, PANELS "nw*w*", PANELS_INTO(panels, buffers), &depth, buffers + 2, buffers + 3))
-        return NULL;
-    if (!take_balanced(&panels, depth, buffers)) return finish(buffers, 4, 0);
-    bool had_memory;
-    Py_BEGIN_ALLOW_THREADS
-    had_memory = balance_panels(&panels, depth, buffers[2].buf, buffers[3].buf);
-    Py_END_ALLOW_THREADS
-    if (!had_memory) PyErr_NoMemory();
-    return finish(buffers, 4, 1);
-}
-
-static PyObject *multiply_in_pairs(PyObject *self, PyObject *args) {
-    Py_buffer buffers[5], *total = buffers + 4;
-    PairedProduct job;
-    if (!PyArg_ParseTuple(args, PANELS "ny*y*w*p", PANELS_INTO(job.panels, buffers), &job.depth, buffers + 2, buffers + 3,
-                          total, &job.keep))
-        return NULL;
-    if (!take_balanced(&job.panels, job.depth, buffers) || !holds(total, job.panels.rows * job.panels.columns, F64))
-        return finish(buffers, 5, 0);
-    job.of_rows = buffers[2].buf;
-    job.of_columns = buffers[3].buf;
-    job.total = total->buf;
-    Py_BEGIN_ALLOW_THREADS
-    multiply_balanced(&job);
-    Py_END_ALLOW_THREADS
-    return finish(buffers, 5, 1);
-}
-#else
-static PyObject *gains_by_pairs(PyObject *self, PyObject *unused) { Py_RETURN_FALSE; }
-#endif
-
 static PyObject *add_product(PyObject *self, PyObject *args) {
     Py_buffer buffers[4], *total = buffers + 2, *plus = buffers + 3;
     Panels factors;
@@ -666,11 +615,6 @@ static PyMethodDef methods[] = {
     {"sample_deferred", sample_deferred, METH_VARARGS, NULL},
     {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
-    {"gains_by_pairs", gains_by_pairs, METH_NOARGS, NULL},
-#ifdef __x86_64__
-    {"balance", balance, METH_VARARGS, NULL},
-    {"multiply_in_pairs", multiply_in_pairs, METH_VARARGS, NULL},
-#endif
     {"add_product", add_product, METH_VARARGS, NULL},
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
     {"has_byte_products", has_byte_products, METH_NOARGS, NULL},

@@ -101,15 +101,6 @@ def sample_deferred(
 
 def stack(jobs: list[Stacking], /) -> list[None]: ...
 def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: Array, keep: bool, /) -> None: ...
-def gains_by_pairs() -> bool: ...
-def balance(panels: Panels, depth: int, of_rows: Array, of_columns: Array, /) -> None:
-    """Scales the panels in place, and writes two terms for each padded row and column. It needs AVX-512."""
-
-def multiply_in_pairs(
-    panels: Panels, depth: int, of_rows: Array, of_columns: Array, total: Array, keep: bool, /
-) -> None:
-    """Like `multiply`, for balanced panels."""
-
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...
 def instruction_sets() -> list[str]:
     """Those that this processor has. The last is the fastest, and is in use from the start."""

@@ -27,7 +27,6 @@ INTEGER_COMPONENTS = 3072  # A few hundred of them wait for the next product.
 LINE = 64  # rows that are multiplied together
 TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
 TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memory.
-PAIRING_SIDE = 2048  # Balancing a narrower matrix's float64 factors takes as long as their pairs would save.
 # A task packs its own rows and columns of the counts, in up to 9 MB. At this size that takes a twentieth of its time.
 INTEGER_TASK = (1024, 6144)
 
@@ -62,10 +61,7 @@ class Batch(ABC):
 
     @abstractmethod
     def products(self) -> list[Product]:
-        """Of all that is stacked. They must be made before anything more is.
-
-        From here until `clear`, the batch has no `factors` or `arrays`.
-        """
+        """Of all that is stacked. They must be made before anything more is."""
 
     def products_for_room(self) -> list[Product]:
         """Likewise, but some components may stay stacked. `clear` then leaves room for any site."""
@@ -102,10 +98,6 @@ class FloatBatch(Batch):
         for array in (self._drift, self._probes, self._images):
             array.fill(0)
         self._probes[:, :columns] = probes
-        self._terms: list[Array] = []  # of the rows and of the columns, while the panels are balanced
-
-    def clear(self) -> None:
-        self.depth, self._terms = 0, []
 
     def stack(self, sites: Sequence[tuple[Factors, int]]) -> None:
         jobs, sums = [], (self._start, self._drift, self._probes, self._images)
@@ -121,27 +113,10 @@ class FloatBatch(Batch):
         def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
             _kernels.multiply(panels.of_rows(slice(rows.start, rows.stop)), self.depth, 0, len(rows), total, keep)
 
-        def multiply_in_pairs(rows: range, total: Float64Matrix, keep: bool) -> None:
-            own = panels.of_rows(slice(rows.start, rows.stop))
-            terms = of_rows[rows.start // PANEL_ROWS :][: len(own.left)], of_columns
-            _kernels.multiply_in_pairs(own, self.depth, *terms, total, keep)
-
-        if min(panels.rows, panels.columns) < PAIRING_SIDE or not _kernels.gains_by_pairs():
-            return _by_rows(multiply)
-        if not self._terms:
-            made = [np.empty((len(side), 2 * side.shape[2])) for side in (panels.left, panels.right)]
-            _kernels.balance(panels, self.depth, made[0], made[1])
-            self._terms = made
-        of_rows, of_columns = self._terms
-        return _by_rows(multiply_in_pairs)
-
-    def _stacked(self) -> list[Array]:
-        if self._terms:
-            raise ValueError("this batch is balanced for its products")
-        return [side[:, : self.depth] for side in (self._panels.left, self._panels.right)]
+        return _by_rows(multiply)
 
     def factors(self, scale: float) -> Pair:
-        left, right = (side.transpose(0, 2, 1).copy() for side in self._stacked())
+        left, right = (side[:, : self.depth].transpose(0, 2, 1).copy() for side in self._panels[:2])
         left *= scale
         return left.reshape(-1, self.depth)[: self._panels.rows], right.reshape(-1, self.depth)[
             : self._panels.columns
@@ -158,7 +133,7 @@ class FloatBatch(Batch):
         images += self._images.transpose(0, 2, 1).reshape(-1, PROBES)[: self._panels.rows]
 
     def arrays(self) -> list[Array]:
-        return [*self._stacked(), self._drift, self._images]
+        return [self._panels.left[:, : self.depth], self._panels.right[:, : self.depth], self._drift, self._images]
 
 
 class IntegerBatch(Batch):
