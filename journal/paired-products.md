@@ -15,6 +15,7 @@ One thread of a busy VM. Old and new took turns in one process, on tasks of 1,02
 |---|---|---|
 | Integers: a band goes from its registers into the total, whose lines it has fetched meanwhile | 786, 762, 760, 772 Gop/s | 856, 836, 820, 846 |
 | And half of the components are paired | | 891, 883, 842, 894 |
+| Integers: only the next left panel is fetched, where two whole blocks had crowded the second-level cache | 823, 772, 778, 769, 821; in pairs 796, 761, 782, 792, 873 | 829, 794, 800, 778, 831; in pairs 862, 781, 846, 763, 907 |
 | Float64: the same fetching, the next left panel's too, and sums that the compiler cannot copy around | 86, 87, 87, 88 GFLOPS | 100, 100, 99, 101 |
 | The linear sums and the probes with AVX-512, for all components of one place together | 0.57 to 0.75 ns a count | 0.32 to 0.36 |
 

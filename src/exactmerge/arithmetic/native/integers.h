@@ -185,13 +185,6 @@ struct Block {
     double *total;
 };
 
-/* A block's panels stay in the second-level cache, and the tiles of row `i` share the fetching of what follows them.
-   With each chain, tile `j` fetches half a chain's bytes from here on. */
-INLINE uintptr_t ahead_of(const Chain *left, const Chain *right, Size chains, Size i, Size j) {
-    const Size half_panels = 2 * (BLOCK_PANELS + i) + j % 2;
-    return (uintptr_t)(j < 2 ? left : right) + half_panels * chains * sizeof(Chain) / 2;
-}
-
 /* The left side is packed once, and the right a block at a time. Returns false if there is no memory for that. */
 AVX2 static bool multiply_integers(const Product *job, Side left, Side right) {
     const Size side = BLOCK_PANELS * SIDE << job->halved, chains = block_chains(job);

@@ -167,6 +167,13 @@ INLINE Sums *parts_at(const Product *job, const Block *block, Size row_panel, Si
     return block->parts + ((row_panel * BLOCK_PANELS + column_panel) << 2 * job->halved);
 }
 
+/* A block's panels stay in the second-level cache, and the tiles of row `i` share the fetching of what follows them.
+   With each chain, tile `j` fetches half a chain's bytes from here on. */
+INLINE uintptr_t ahead_of(const Chain *left, const Chain *right, Size chains, Size i, Size j) {
+    const Size half_panels = 2 * (BLOCK_PANELS + i) + j % 2;
+    return (uintptr_t)(j < 2 ? left : right) + half_panels * chains * sizeof(Chain) / 2;
+}
+
 AVX2 static void multiply_block(const Product *job, const Block *block) {
     const Size step = SIDE << job->halved, chains = job->runs.chains;
     for (Size number = 0; number < products_of(job); number++)

@@ -139,7 +139,7 @@ VNNI INLINE void shift_band(Band sums, int multiplier, int next) {
     for (int at = 0; at < 2 * VNNI_ROWS; at++) SHIFT_UP(sums[at / 2][at % 2], bits);
 }
 
-/* With each chain it fetches an eighth of a chain's bytes of the panels ahead. */
+/* With each chain it fetches a sixteenth of a chain's bytes of the next left panel. */
 VNNI INLINE void multiply_band(const Chain *left, const Chain *right, Runs runs, Size band, Ahead ahead, Band out,
                                const bool in_pairs) {
     Band sums;
@@ -149,7 +149,7 @@ VNNI INLINE void multiply_band(const Chain *left, const Chain *right, Runs runs,
     for (size_t chain = 0; chain < (size_t)runs.chains; chain++, left++, right++) {
         fetch_total(&ahead, chain);
 #pragma GCC unroll 2
-        for (int run = 0; run < 2; run++, ahead.panels += sizeof(Chain) / 16) {
+        for (int run = 0; run < 2; run++, ahead.panels += sizeof(Chain) / 32) {
             const AnyU32 *factors = (const AnyU32 *)left->words + (band * CHAIN_WORDS + run * RUN_WORDS) * VNNI_ROWS;
             const __m512i *values = (const __m512i *)right->words + 2 * RUN_WORDS * run;
             __builtin_prefetch((const void *)ahead.panels, 0, 2);
@@ -201,8 +201,8 @@ VNNI INLINE void add_bands(const Product *job, const Block *block, const bool in
             for (Size first = 0; first < least(SIDE, block->rows - i * SIDE); first += VNNI_ROWS) {
                 const Size rows = least(VNNI_ROWS, block->rows - i * SIDE - first), band = first / VNNI_ROWS;
                 double *corner = block->total + (i * SIDE + first) * job->stride + j * SIDE;
-                const uintptr_t panels = ahead_of(block->left, block->right, chains, i, j);
-                const Ahead ahead = {panels + band * chains * sizeof(Chain) / 8, (uintptr_t)corner, 8 * job->stride};
+                const uintptr_t next_left = (uintptr_t)(block->left + (i + 1) * chains);
+                const Ahead ahead = {next_left + (4 * j + band) * chains * sizeof(Chain) / 16, (uintptr_t)corner, 8 * job->stride};
                 Band sums;
                 multiply_band(block->left + i * chains, block->right + j * chains, job->runs, band, ahead, sums, in_pairs);
                 for (Size row = 0; row < rows; row++)
