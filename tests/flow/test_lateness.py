@@ -9,7 +9,16 @@ from exactmerge.flow.admission import Stream
 from exactmerge.flow.capacity import Backlog, Channel
 from exactmerge.flow.constants import LATE_TIMES, SENT_ON_A_TICK, TICK_S
 from exactmerge.flow.fitness import UNKNOWN
-from exactmerge.flow.lateness import Comparison, Pace, Throughput, Watch, backlog_of, crowding_s, usual_backlog
+from exactmerge.flow.lateness import (
+    Comparison,
+    Pace,
+    Throughput,
+    Watch,
+    backlog_of,
+    crowding_s,
+    usual_backlog,
+    with_turns,
+)
 
 MB, CLINIC = 10**6, 2.4e6
 paces = st.builds(
@@ -45,8 +54,16 @@ def test_a_slow_node_gives_up_the_short_and_unbegun_first_and_only_until_it_is_l
     sizes = {"long": (48, 46), "short": (6, 6), "nearly checked": (40, 1), "middling": (24, 24), "longer": (60, 60)}
     held = {name: Pace(size * MB, left * MB, left * MB / CLINIC, True) for name, (size, left) in sizes.items()}
     own = backlog_of(held.values(), 4 * MB)
-    assert Comparison(own, Backlog(0, 100 * MB, 22), 4, 1.0).to_send_on(held, 63) == ["short", "middling"]
-    assert Comparison(own, Backlog(0, 100 * MB, 30), 4, 1.0).to_send_on(held, 63) == []  # Their sites take longer.
+    assert Comparison(own, Backlog(0, 100 * MB, 28), 4, 1.0).to_send_on(held, 63) == ["short", "middling"]
+    assert Comparison(own, Backlog(0, 100 * MB, 34), 4, 1.0).to_send_on(held, 63) == []  # Their sites take longer.
+
+
+def test_an_upload_that_is_passed_over_moves_while_its_link_can_still_end_it_with_the_others():
+    flowing = {n: Pace(24 * MB, 16 * MB, 7.0) for n in range(20)}
+    paces = with_turns({**flowing, "waits": Pace(24 * MB, 22 * MB, 9.0, True, is_passed_over=True)}, 50 * MB)
+    own, held = backlog_of(paces.values(), 50 * MB), {"waits": paces["waits"]}
+    assert Comparison(own, Backlog(500 * MB, 100 * MB, 7.0), 1, 1.0).to_send_on(held, 3) == ["waits"]
+    assert Comparison(own, own, 1, 1.0).to_send_on(held, 3) == []  # The peers pass some over too.
 
 
 def test_the_usual_peer_is_the_median_one_if_most_have_room_and_say_so():
@@ -73,7 +90,8 @@ def test_an_upload_is_held_by_the_node_only_while_that_does_not_wait_for_its_byt
     assert not watched(*[FLOWING] * 4).is_held and not watched(FLOWING, FLOWING, (0, 1.0), (0, 1.0)).is_held
     assert not watched(STANDING).is_held  # not yet
     pace = watched(FLOWING, FLOWING, STANDING, STANDING, (5 * MB, 0.01))
-    assert pace.is_held and pace.link_s == pytest.approx(10)
+    assert pace.is_held and pace.link_s == pytest.approx(10) and not pace.is_passed_over
+    assert watched(FLOWING, FLOWING, STANDING, STANDING).is_passed_over
 
 
 def test_a_crowded_link_holds_the_streams_that_are_as_fast_as_a_probe_and_not_a_slow_sites():

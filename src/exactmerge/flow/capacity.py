@@ -74,7 +74,7 @@ class Backlog(Struct, frozen=True):
 
     unchecked_bytes: int
     bytes_per_s: float  # that it checks while they keep it busy; 0 until it has had one
-    link_s: float  # that the last of them still needs on its site's link
+    link_s: float  # until the last of them has had its turn, and its site's link has brought the rest
 
     @property
     def checks_s(self) -> float:

@@ -51,6 +51,7 @@ LATE_TIMES = 1.25  # as long as its peers need for their uploads, from which a n
 LATE_S = 0.9  # for which it must be so, each tick against other peers. What they say is up to two ticks old.
 PACE_S = 1.5  # of being busy, over which a node's pace is taken
 SLACK_SHARE = 0.05  # of the time that uploads have taken so far, and HEDGE_S, is too little gain for a move
+WARY_S = 30.0  # after it was late, for which a node takes only the uploads that no peer would end sooner
 STAYING_SHARE = 0.25  # of its age, for which an upload that has moved stays. So its moves grow ever rarer.
 SENT_ON_A_TICK = 16  # at most. Each costs a handshake at two nodes, and a step of its bytes.
 UNANSWERED_S = 40.0  # of its site's silence, after which an upload is told that the node is busy. A try lapses at 50 s.

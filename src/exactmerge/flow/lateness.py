@@ -57,6 +57,8 @@ class Pace(NamedTuple):
     link_s: float  # that its site's link needs for those
     is_held: bool = False  # by this node
     is_crowded: bool = False  # on this node's link
+    is_passed_over: bool = False  # It is held, and gets under half of what its link could bring.
+    turn_s: float = 0.0  # until the node gets to such a one. Its link cannot make up for that.
 
 
 class Watch:
@@ -66,7 +68,8 @@ class Watch:
         """`s_per_byte` is a guess at its link, or 0 if its first bytes will show that."""
         self._stream, self._size, self.unchecked_bytes = stream, size, size
         self._readings = deque([(now, stream.awaited_s(now), stream.bytes)], maxlen=1 + round(HEDGE_S / TICK_S))
-        self._s_per_byte = s_per_byte  # of its link, when that last set its pace. Full buffers would hide it.
+        self._s_per_byte = s_per_byte  # of its link
+        self._link_s = self._link_bytes = 0.0  # while that has set its pace. Full buffers would hide it.
         self._held_since = now - stream.awaited_s(now)
 
     def take_held_s(self, now: float) -> float:
@@ -79,14 +82,19 @@ class Watch:
         self._readings.append((now, self._stream.awaited_s(now), self._stream.bytes))
         seconds, awaited_s, size = (new - old for old, new in zip(self._readings[0], self._readings[-1], strict=True))
         is_awaited, is_timed = 2 * awaited_s > seconds, seconds >= HEDGE_S
-        s_per_byte = awaited_s / size if size else math.inf
-        if is_awaited and is_timed and 2 * crowding_s > PROBE_BYTES * min(s_per_byte, self._s_per_byte or math.inf):
+        s_per_byte = min(awaited_s / size if size else math.inf, self._s_per_byte or math.inf)
+        if is_awaited and is_timed and 2 * crowding_s > PROBE_BYTES * s_per_byte:
             # A peer's bytes come at most twice as fast, so this shows nothing of the site's link.
             return Pace(self._size, self.unchecked_bytes, 0.0, is_held=True, is_crowded=True)
-        if size and ((is_awaited and is_timed) or not self._s_per_byte):
-            self._s_per_byte = s_per_byte
-        link_s = self._s_per_byte * self.unchecked_bytes
-        return Pace(self._size, self.unchecked_bytes, link_s, is_held=is_timed and not is_awaited)
+        if is_awaited and is_timed:
+            self._link_s, self._link_bytes = self._link_s + awaited_s, self._link_bytes + size
+        if self._link_bytes:
+            self._s_per_byte = self._link_s / self._link_bytes
+        elif size and not self._s_per_byte:
+            self._s_per_byte = awaited_s / size
+        link_s, is_held = self._s_per_byte * self.unchecked_bytes, is_timed and not is_awaited
+        is_passed_over = is_held and 2 * size * self._s_per_byte < seconds
+        return Pace(self._size, self.unchecked_bytes, link_s, is_held, is_passed_over=is_passed_over)
 
 
 def crowding_s(queueing_s: float, peers: Collection[Load]) -> float:
@@ -95,8 +103,14 @@ def crowding_s(queueing_s: float, peers: Collection[Load]) -> float:
     return queueing_s if queueing_s > LEAST_SLOWER * usual_s else 0.0
 
 
+def with_turns(uploads: Mapping[K, Pace], bytes_per_s: float) -> dict[K, Pace]:
+    """Those that are passed over wait until the node has checked the others."""
+    turn_s = sum(upload.unchecked_bytes for upload in uploads.values() if not upload.is_passed_over) / bytes_per_s
+    return {key: upload._replace(turn_s=turn_s * upload.is_passed_over) for key, upload in uploads.items()}
+
+
 def backlog_of(uploads: Collection[Pace], bytes_per_s: float) -> Backlog:
-    longest_s = max((upload.link_s for upload in uploads), default=0.0)
+    longest_s = max((upload.turn_s + upload.link_s for upload in uploads), default=0.0)
     return Backlog(sum(upload.unchecked_bytes for upload in uploads), bytes_per_s, longest_s)
 
 
@@ -118,13 +132,14 @@ class Comparison(NamedTuple):
     checkers: int
     slack_s: float  # that is not worth a move
 
-    def _is_sooner(self, there_s: float, here_s: float) -> bool:
-        return self.slack_s + LATE_TIMES * there_s < here_s
+    def _is_sooner(self, checks_s: float, link_s: float, here_s: float) -> bool:
+        """Whether work for which a peer and a site's link need so long would end sooner there."""
+        return self.slack_s + max(LATE_TIMES * checks_s, link_s) < here_s
 
-    @property
-    def is_late(self) -> bool:
-        """The round lasts until the sites' links have done, so no upload is late before that."""
-        return self._is_sooner(max(self.usual.checks_s, self.usual.link_s), self.own.checks_s)
+    def is_late(self, upload: Pace) -> bool:
+        """One that is held. The round lasts until the peers' uploads have ended, so none is late before that."""
+        here_s = max(self.own.checks_s, upload.turn_s + upload.link_s)
+        return self._is_sooner(self._ends_s(self.usual, upload.size), max(self.usual.link_s, upload.link_s), here_s)
 
     def _ends_s(self, backlog: Backlog, size: int) -> float:
         """Of a further upload, which keeps only one checker busy."""
@@ -132,11 +147,10 @@ class Comparison(NamedTuple):
 
     def would_be_late(self, size: int) -> bool:
         """A new upload, which is cheap to send elsewhere."""
-        there_s = max(self._ends_s(self.usual, size), self.usual.link_s)
-        return self._is_sooner(there_s, self._ends_s(self.own, size))
+        return self._is_sooner(self._ends_s(self.usual, size), self.usual.link_s, self._ends_s(self.own, size))
 
     def to_send_on(self, held: Mapping[K, Pace], peers: int) -> list[K]:
-        """For this tick, until the node is no longer late. Those go first that relieve it most for their time."""
+        """For this tick, as long as any is late. Those go first that relieve it most for their time."""
 
         def cost(key: K) -> float:
             size, unchecked_bytes, link_s, *_ = held[key]
@@ -144,10 +158,8 @@ class Comparison(NamedTuple):
 
         chosen, then = list[K](), self
         for key in sorted(held, key=cost):
-            size, unchecked_bytes, link_s, *_ = held[key]
-            if len(chosen) >= SENT_ON_A_TICK or not then.is_late:
-                break
-            if self._is_sooner(max(link_s, self._ends_s(then.usual, size)), then.own.checks_s):
+            if len(chosen) < SENT_ON_A_TICK and then.is_late(upload := held[key]):
                 chosen.append(key)
-                then = then._replace(own=then.own.plus(-unchecked_bytes), usual=then.usual.plus(size // peers))
+                own, usual = then.own.plus(-upload.unchecked_bytes), then.usual.plus(upload.size // peers)
+                then = then._replace(own=own, usual=usual)
         return chosen

@@ -8,8 +8,17 @@ from dataclasses import dataclass
 
 from exactmerge.flow.admission import Stream
 from exactmerge.flow.capacity import Backlog, Load
-from exactmerge.flow.constants import HEDGE_S, LATE_S, RETURN_S, SLACK_SHARE, STAYING_SHARE
-from exactmerge.flow.lateness import Comparison, Pace, Throughput, Watch, backlog_of, crowding_s, usual_backlog
+from exactmerge.flow.constants import HEDGE_S, LATE_S, SLACK_SHARE, STAYING_SHARE, WARY_S
+from exactmerge.flow.lateness import (
+    Comparison,
+    Pace,
+    Throughput,
+    Watch,
+    backlog_of,
+    crowding_s,
+    usual_backlog,
+    with_turns,
+)
 from exactmerge.server import host
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.health import Health
@@ -39,7 +48,7 @@ class SendingOn:
         self._throughput, self._ticked_at = Throughput(checkers), 0.0
         self._s_per_byte = 0.0  # of a usual site's link
         self._peers: list[Load] = []  # A node that is very slow hears from none.
-        self._comparison: Comparison | None = None  # the latest
+        self._usual_per_s = 0.0  # their pace when it was last late. An idle node does not ask them.
         self._late_since, self._wary_until = math.inf, -math.inf
         self._turned_away = set[Hashable]()  # sites. One that comes back has nowhere else to go.
 
@@ -50,10 +59,14 @@ class SendingOn:
         """A new upload, for a while after the node was late. It has made room, but may be as slow as before."""
         if host.now() > self._wary_until:
             self._turned_away.clear()
-        elif site and site not in self._turned_away and self._comparison and self._comparison.would_be_late(size):
-            self._turned_away.add(site)
-            return True
-        return False
+            return False
+        own, peers = self._health.uploads, self._health.peers_loads()
+        usual = usual_backlog(peers, own) if peers else Backlog(0, self._usual_per_s, 0.0)
+        if not (site and usual and Comparison(own, usual, self._checkers, HEDGE_S).would_be_late(size)):
+            return False
+        is_first = site not in self._turned_away
+        self._turned_away.add(site)
+        return is_first
 
     def watch(self, upload: Admitted, stream: Stream) -> None:
         """A stored start hides the link's speed."""
@@ -76,16 +89,16 @@ class SendingOn:
 
     def _choose(self, now: float, age_s: float, movable: Mapping[Admitted, Pace]) -> list[Admitted]:
         own = self._health.uploads
-        usual, slack_s = usual_backlog(self._peers, own), HEDGE_S + SLACK_SHARE * age_s
-        self._comparison = Comparison(own, usual, self._checkers, slack_s) if usual else None
-        if not (self._comparison and self._comparison.is_late):
+        usual = usual_backlog(self._peers, own)
+        comparison = Comparison(own, usual, self._checkers, HEDGE_S + SLACK_SHARE * age_s) if usual else None
+        if not (comparison and any(map(comparison.is_late, movable.values()))):
             self._late_since = math.inf
             return []
         self._late_since = min(now, self._late_since)
         if now < self._late_since + LATE_S:
             return []
-        self._wary_until = now + RETURN_S
-        return self._comparison.to_send_on(movable, max(1, len(self._mirror.view.fit) - 1))
+        self._wary_until, self._usual_per_s = now + WARY_S, comparison.usual.bytes_per_s
+        return comparison.to_send_on(movable, max(1, len(self._mirror.view.fit) - 1))
 
     def _observe(self, now: float, admitted: Collection[Admitted], crowded_s: float) -> dict[Admitted, Pace]:
         watches = {each: each.watch for each in admitted if each.watch and not each.eviction.expired()}
@@ -94,7 +107,7 @@ class SendingOn:
         self._throughput.observe(now - self._ticked_at, any(pace.is_crowded for pace in paces.values()))
         links = [pace.link_s / pace.unchecked_bytes for pace in paces.values() if pace.link_s]
         self._s_per_byte, self._ticked_at = statistics.median(links or [self._s_per_byte]), now
-        return paces
+        return with_turns(paces, self._throughput.per_s or math.inf)
 
     def end(self) -> None:
         self._peers, self._late_since = [], math.inf
