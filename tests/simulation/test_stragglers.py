@@ -1,8 +1,14 @@
 """A node that slows down in a round does not hold its uploads."""
 
+import asyncio
 import math
 import time
+from contextlib import asynccontextmanager
 
+import pytest
+
+from exactmerge.client.http import uploading
+from exactmerge.server.store.peers import Peers
 from tests.simulation import timing
 from tests.simulation.runner import simulate
 from tests.simulation.world import Hardware
@@ -32,3 +38,50 @@ def sites_without_receipts(cluster, share):
 
 def test_the_uploads_of_a_node_that_is_not_slow_enough_to_step_aside_move_to_idle_ones():
     assert simulate(sites_without_receipts, 0.22, seed=3, scale=1024) == 0
+
+
+def resumed_after_a_minute(cluster, trouble):
+    """A site has sent for a minute when its node is lost. Returns the share of its upload from which it went on."""
+    nodes, offsets, send = cluster.add_nodes(6), [], uploading.Body.send
+    federation = timing.Federation(cluster, 1, 56, [timing.link(100, 5)], [64])
+
+    async def noted(self, attempt, method, path, headers, offset, **options):
+        offsets.append((attempt, offset / self.size))
+        return await send(self, attempt, method, path, headers, offset, **options)
+
+    def strike():
+        time.sleep(60)
+        attempt = offsets[0][0]
+        gateway = next(node for node in nodes if node.url == attempt.url)
+        holder = next(node for node in nodes if node is not gateway and node.node.services.store.disk.arriving)
+        trouble(holder)
+        gateway.kill(loses_power=True)
+        time.sleep(1)
+        attempt.abandon()
+
+    uploading.Body.send = noted
+    federation.round(at_start=strike)
+    return min(share for _, share in offsets[1:])
+
+
+def step_aside(node):
+    node.node.services.store.health._check._degraded_until = math.inf
+
+
+def answer_late(node):
+    """It keeps its lease."""
+    until, call = time.monotonic() + 8, Peers.call
+
+    @asynccontextmanager
+    async def late(self, other, method, path, **options):
+        if other == node.name and path.startswith("starts/"):
+            await asyncio.sleep(until - time.monotonic())
+        async with call(self, other, method, path, **options) as response:
+            yield response
+
+    Peers.call = late
+
+
+@pytest.mark.parametrize("trouble", [answer_late, step_aside])
+def test_a_start_that_took_a_minute_to_send_is_fetched_from_a_slow_node(trouble):
+    assert simulate(resumed_after_a_minute, trouble, scale=256) > 0.3

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from exactmerge.errors import Unavailable
 
 SENT_HEADER = "Exactmerge-Sent"
+WAITED_HEADER = "Exactmerge-Waited"  # beside it: whole seconds since the first try
 VALUES_HEADER = "Exactmerge-Values"  # VALUES.EXAMPLES, by which a repeat that names another start gets its receipt
 CHECKED_HEADER = "Exactmerge-Checked"  # of a 503: the bytes of the upload that this node will not check again
 

@@ -21,7 +21,7 @@ from exactmerge.formats.api import UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer, digest
-from exactmerge.formats.resumption import SENT_HEADER, VALUES_HEADER, Sent
+from exactmerge.formats.resumption import SENT_HEADER, VALUES_HEADER, WAITED_HEADER, Sent
 from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 T = TypeVar("T")
@@ -127,7 +127,8 @@ async def send_upload(
         hint = {SENT_HEADER: str(Sent(body.furthest, tuple(gateways)))} if is_known else {}
         hint[VALUES_HEADER] = values
         if tried_before or refused_before or body.furthest:
-            state = parse(await body.ask(attempt, f"{path}?{names}", hint), UploadState)
+            waited = {WAITED_HEADER: str(int(time.monotonic() - began))}
+            state = parse(await body.ask(attempt, f"{path}?{names}", hint | waited), UploadState)
             if state.receipt is not None:
                 return state.receipt
             again = state.again

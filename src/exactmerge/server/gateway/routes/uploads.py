@@ -12,7 +12,7 @@ from exactmerge.formats import upload
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
-from exactmerge.formats.resumption import SENT_HEADER, VALUES_HEADER, Sent
+from exactmerge.formats.resumption import SENT_HEADER, VALUES_HEADER, WAITED_HEADER, Sent
 from exactmerge.rounds import refusals
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server import host
@@ -93,7 +93,9 @@ async def upload_state(call: Call) -> UploadState:
     if receipt := await incoming.receipt():
         return UploadState(receipt, 0)
     sent = Sent.parse(call.request.headers.get(SENT_HEADER, ""))
-    sizes = await starts.find(call.services.store, call.model.blob(incoming.name, incoming.round), sent)
+    blob, waited = call.model.blob(incoming.name, incoming.round), call.request.headers.get(WAITED_HEADER, "")
+    waited_s = float(waited) if waited.isascii() and waited.isdigit() and len(waited) < 10 else 0.0
+    sizes = await starts.find(call.services.store, blob, sent, waited_s=waited_s)
     return UploadState(None, max(sizes.values()), refusals.of(call.model, incoming.site).count)
 
 
