@@ -19,7 +19,7 @@ from exactmerge.formats.manifest import KINDS, Kind, Manifest
 from exactmerge.formats.pack import digest
 
 ROUND_S = 1200.0  # from one version to the next, in use
-INTEGER_GAIN = 4  # Rounded uploads can be multiplied as int8, of which a register holds four for each float32.
+ROUNDED_COST, LOSSLESS_COST = 1 / 4, 2  # of a product beside float32's: a register holds int8 or float64
 LOAD_LIMIT_SHARE = 0.05  # of the turnaround. A load process that was behind for longer may have set the pace.
 
 
@@ -190,7 +190,9 @@ def round_figures(
     if floors:
         # In a spread, the uploads and their products are over when the clock starts.
         rush = plan.arrivals == "rush"
-        products = 2.0 * int(workload.ranks.sum()) * weights / (INTEGER_GAIN if plan.upload_tolerance else 1)
+        products = (
+            2.0 * int(workload.ranks.sum()) * weights * (ROUNDED_COST if plan.upload_tolerance else LOSSLESS_COST)
+        )
         stored = sum(result.packed_bytes or result.residual.size for result in record.manifest.shards)
         results = sum(sizes.values()) - sizes["base"] - sizes["residual"] + stored
         floor = floor_times(floors, record.after.copies, uploads * rush, results, products * rush, downloads, dense)
