@@ -28,7 +28,7 @@ WINDOW_BYTES = 384 * MIB
 MAP_BYTES = 16 * MIB
 REVIEW_S = 1.0
 SECOND_CHANCES = 2  # times in one request that fetching a damaged piece again counts as progress
-SLOWER = 4  # how many times slower than usual a request must be to be moved
+SLOWER = 2  # how many times slower than usual a request must be to be moved
 LAGGING = 0.8  # of the usual rate; a lane that is slower than this takes its next request to another node
 
 
