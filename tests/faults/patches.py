@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactmerge import failpoints
 from exactmerge.codec import patch
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow import sharing
 from exactmerge.flow.constants import HEDGE_S, TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.speculation import Pace
@@ -28,7 +29,7 @@ from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.overload.sending_on import SendingOn
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.gateway.upload import upload_batches
-from exactmerge.server.merger import deferring, fold_job, job, keeping, results, summing
+from exactmerge.server.merger import deferring, fold_job, handovers, job, keeping, results, summing
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.writing import Writer
 
@@ -261,6 +262,19 @@ def send_uploads_on() -> None:
         return await compute(self, left_s, work)
 
     admission.Admission.compute, SendingOn._choose = after_a_wait, lambda *arguments: list(arguments[-1])
+
+
+def move_sums_about() -> None:
+    """Sums take their time, and any node takes some from any other that has an upload left to add."""
+    add_wave, random = summing.Sums.add_wave, Random(secrets.token_hex())
+
+    async def slowly(*arguments):
+        await add_wave(*arguments)
+        await asyncio.sleep(random.uniform(0.1, 1))
+
+    summing.Sums.add_wave, sharing.Speed.step, handovers.LEAST_OVERRUN_S = slowly, lambda *_: 1, 0.0
+    sharing.is_worth_asking, sharing.IDLE_S = lambda left_s, _: left_s > 0, math.inf
+    sharing.to_hand_over = lambda lots, *_: random.choice(lots).shards if lots else []
 
 
 def every_rare_path_of_a_merge() -> None:

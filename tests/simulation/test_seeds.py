@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from exactmerge.server.merger import moving
 from tests.simulation.runner import Run, simulate_each
 from tests.simulation.seeds import combined
 
@@ -30,6 +31,27 @@ def test_they_keep_them_when_every_upload_goes_in_a_batch():
 def test_they_keep_them_when_heads_are_given_up_and_sums_are_made_again():
     runs = (Run(combined, ("every_rare_path_of_a_merge", (), (), True), seed) for seed in range(80, 90))
     assert {one.seed: one.violations for one in simulate_each(runs, PROCESSES) if one.violations} == {}
+
+
+def with_moving_sums(cluster, folds):
+    """Also returns how many sums came whole."""
+    unpack, moved = moving.unpack, []
+
+    async def counted(lead, *arguments):
+        await unpack(lead, *arguments)
+        moved.extend(lead.stages)
+
+    moving.unpack = counted
+    return combined(cluster, "move_sums_about", (), (), True, folds), len(moved)
+
+
+@pytest.mark.long
+def test_they_keep_them_when_sums_move_from_node_to_node():
+    outcomes = list(
+        simulate_each((Run(with_moving_sums, (seed % 2 == 0,), seed) for seed in range(120, 128)), PROCESSES)
+    )
+    assert {one.seed: one.violations for one, _ in outcomes if one.violations} == {}
+    assert sum(moved for _, moved in outcomes) >= 20
 
 
 @pytest.mark.parametrize("shards", [False, True])
