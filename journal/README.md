@@ -321,6 +321,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 ## Testing
 
 - [The first run on CUDA](first-run-on-cuda.md)
+- [The second run on CUDA](second-run-on-cuda.md)
 - [Testing the promises under faults](faults.md)
 - [Fault runs](fault-runs.md)
 - [Faults in folds](faults-in-folds.md)

@@ -233,6 +233,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The original base passed when the folder had no card](original-base-named-in-config.md) (superseded)
 - [Under DDP, only the saving process was heard](other-process-is-not-heard.md)
 - [The signs hid a checkpoint that was resumed at rank 0](pulled-checkpoint-at-rank-0.md) (superseded)
+- [On a GPU, a stale quantized base trained on instead of being stopped](quantized-codes-on-two-devices.md)
 - [A task type hid a class that drew its head at random](random-head-passes-with-task-type.md)
 - [An adapter that was trained against a random head was merged](random-head-verified.md)
 - [An honest adapter of rank 1 is refused even with `--assume-start`](rank-1-cannot-be-vouched-for.md)

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import torch
 import transformers
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from exactmerge.arithmetic.types import BFLOAT16, Head
@@ -23,6 +24,8 @@ from exactmerge.verify import proofs
 from exactmerge.verify.judging import declare, judge_folder, read_trained
 from exactmerge.verify.pulls import leave, pull_in
 from exactmerge.verify.trainer import chain, examining, hooks
+from exactmerge.verify.trainer.comparing import is_loaded_from
+from exactmerge.verify.trainer.shards import Weight
 from exactmerge.verify.trainer.verifier import WrongStart
 from tests.verify.common.devices import SIZES
 from tests.verify.training import TOKENS, base, fresh, pulled, redrawn, trainable
@@ -103,6 +106,33 @@ def test_a_quantized_base_is_told_from_an_earlier_one(device, bits):
     assert verdict(steps(pulled(**options))).state == "verified"
     with pytest.raises(WrongStart):
         steps(pulled(path="stale", **options))
+
+
+class Remote(torch.Tensor):
+    """Values on a second device, which is in the host's memory too."""
+
+    device = torch.device("cpu", 1)
+
+
+class TwoDevices(TorchFunctionMode):
+    """Moves tensors to that device, and refuses to compare across the two, as CUDA does."""
+
+    def __torch_function__(self, function, types, arguments=(), options=None):
+        if function is torch.equal and len({each.device for each in arguments}) > 1:
+            raise RuntimeError("Expected all tensors to be on the same device")
+        result = function(*arguments, **options or {})
+        is_moved = function is torch.Tensor.to and Remote.device in arguments[1:]
+        return result.as_subclass(Remote) if is_moved else result
+
+
+@pytest.mark.parametrize("bits", [4, 8])
+def test_codes_are_compared_on_the_device_that_holds_them(bits):
+    layer = base(bits=bits).model.layers[0].mlp.up_proj
+    stored, stale = (base(path).model.layers[0].mlp.up_proj.weight.data for path in ("work/base", "stale"))
+    weight = Weight(layer, "weight")
+    weight.values = lambda: layer.weight.data.as_subclass(Remote)
+    with TwoDevices():
+        assert is_loaded_from(weight, stored) and not is_loaded_from(weight, stale)
 
 
 @ON_CUDA

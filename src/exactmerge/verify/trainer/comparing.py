@@ -129,7 +129,8 @@ def is_loaded_from(weight: Weight, stored: Tensor) -> bool:
     # A saved copy may have been made on the CPU, which can round a tie otherwise. And a Conv1D becomes a Linear.
     devices = dict.fromkeys([held.device, stored.device])
     sides = (side.to(device).contiguous() for device in devices for side in (stored, stored.T))
-    return any(torch.equal(_bytes(weight.cut(codes(cast(side, way)))), _bytes(held)) for side in sides for way in ways)
+    made = (weight.cut(codes(cast(side, way))).to(held.device) for side in sides for way in ways)
+    return any(torch.equal(_bytes(each), _bytes(held)) for each in made)
 
 
 def _bytes(values: Tensor) -> Tensor:
