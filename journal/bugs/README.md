@@ -1148,6 +1148,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [One slow archive shuts out all others](slow-archive-shuts-out-others.md)
 - [A slow node keeps the uploads that it has begun to check](slow-node-keeps-begun-uploads.md)
 - [An upload began again from nothing because its start lay on slow nodes](slow-holder-loses-a-long-start.md)
+- [A receipt waited for the disk of a node that had stepped aside](receipt-waits-at-a-degraded-node.md)
 - [A slow first pull cuts others' archives](slow-pull-cuts-others-archives.md)
 - [A slow first pull holds up quick ones](slow-pull-holds-up-quick-ones.md)
 - [A small model's upload waited for another model's whole rush](small-model-waits-for-a-rush.md)

@@ -9,6 +9,7 @@ import pytest
 
 from exactmerge.client.http import uploading
 from exactmerge.server.store.peers import Peers
+from exactmerge.server.store.witness.ledger_checkpoint import Memory
 from tests.simulation import timing
 from tests.simulation.runner import simulate
 from tests.simulation.world import Hardware
@@ -85,3 +86,27 @@ def answer_late(node):
 @pytest.mark.parametrize("trouble", [answer_late, step_aside])
 def test_a_start_that_took_a_minute_to_send_is_fetched_from_a_slow_node(trouble):
     assert simulate(resumed_after_a_minute, trouble, scale=256) > 0.3
+
+
+def receipt_from_a_node_whose_disk_crawls(cluster):
+    """It accepts the upload, and steps aside while it is still saving its witness. Returns when the site knows."""
+    nodes, has_saved, slow = cluster.add_nodes(4), Memory.has_saved, []
+    federation = timing.Federation(cluster, 1, 4, timing.CLINIC, [16], close_at=2)
+
+    async def crawling(self, revision, patience_s):
+        if patience_s > 60 and not slow:
+            slow.extend(node for node in nodes if node.process is cluster.world.running)
+            cluster.after(3, lambda: step_aside(slow[0]))
+            await asyncio.sleep(45)
+        return await has_saved(self, revision, patience_s)
+
+    Memory.has_saved = crawling
+    cluster.after(0, federation.round)
+    while math.isnan(federation.members[0].acknowledged_s):
+        time.sleep(0.1)
+    return bool(slow), federation.members[0].acknowledged_s
+
+
+def test_a_receipt_does_not_wait_for_the_disk_of_a_node_that_has_stepped_aside_since():
+    was_held, seconds = simulate(receipt_from_a_node_whose_disk_crawls, scale=256)
+    assert was_held and seconds < 10

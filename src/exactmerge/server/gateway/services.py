@@ -142,10 +142,16 @@ class Services:
         if model and model.receipt(receipt.site) == receipt:
             revision = view.revision_of(key_of.entry(model.name, receipt.site))  # A repeat needs no further save.
         patience_s = ANSWER_WAITS_S if self.store.health.is_degraded() else 2 * HUNG_FOR_GOOD_S  # file and folder
+        confirming = asyncio.create_task(self.store.confirmer.confirm(revision, patience_s))
         try:
-            await self.store.confirmer.confirm(revision, patience_s)
+            while not (await asyncio.wait([confirming], timeout=ANSWER_WAITS_S))[0]:
+                if patience_s > ANSWER_WAITS_S:  # The node may have stepped aside meanwhile.
+                    self.store.health.check_not_degraded()
+            confirming.result()
         except Unavailable as error:
             raise Unavailable(f"the receipt is not safe yet, since {error}") from error
+        finally:
+            confirming.cancel()
 
     async def confirm_change(self, what: str) -> None:
         """For a change that protects a site, which an old copy of the ledger must not undo.
