@@ -191,7 +191,9 @@ def play(args: argparse.Namespace, folder: Path) -> None:
             over.set()
         assert not bench.wait(), "the load has failed; try --verbose"
     ratios = [report(json.loads((folder / f"out/round-{2 + n}.json").read_text())) for n in range(args.rounds)]
-    print(f"{args.trouble}: worst ratio {max(ratios):.2f}")
+    logs = "".join(log.read_text() for log in folder.glob("*.log"))
+    moves = sum(map(int, re.findall(r"sending (\d+) late uploads", logs)))
+    print(f"{args.trouble}: worst ratio {max(ratios):.2f}; {moves} late uploads moved, with the warm-up's")
 
 
 if __name__ == "__main__":

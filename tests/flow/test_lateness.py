@@ -101,6 +101,14 @@ def test_a_crowded_link_holds_the_streams_that_are_as_fast_as_a_probe_and_not_a_
     assert (crowding_s(0.1, others), crowding_s(0.2, others), crowding_s(9, [])) == (0, 0.2, 0)
 
 
+def test_a_stream_that_keeps_its_links_pace_at_a_node_whose_probes_turn_slow_is_not_late():
+    watch = Watch(0.0, stream := Stream(), 24 * MB, 0.0)
+    for number, crowded_s in enumerate([0, 0, 0, 0.3, 0.3, 0.3], 1):
+        stream.note(int(CLINIC * TICK_S), TICK_S)
+        pace = watch.observe(number * TICK_S, crowded_s)
+    assert pace.is_crowded and not Comparison(backlog_of([pace], CLINIC), Backlog(0, 1e9, 0), 4, 1.0).is_late(pace)
+
+
 @pytest.mark.parametrize("uploads", [0.1, 1, 4, 40])
 def test_throughput_is_the_same_however_many_uploads_wait_and_follows_a_slowdown(uploads):
     throughput = Throughput(checkers=4)

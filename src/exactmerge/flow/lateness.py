@@ -83,18 +83,20 @@ class Watch:
         seconds, awaited_s, size = (new - old for old, new in zip(self._readings[0], self._readings[-1], strict=True))
         is_awaited, is_timed = 2 * awaited_s > seconds, seconds >= HEDGE_S
         s_per_byte = min(awaited_s / size if size else math.inf, self._s_per_byte or math.inf)
-        if is_awaited and is_timed and 2 * crowding_s > PROBE_BYTES * s_per_byte:
-            # A peer's bytes come at most twice as fast, so this shows nothing of the site's link.
-            return Pace(self._size, self.unchecked_bytes, 0.0, is_held=True, is_crowded=True)
-        if is_awaited and is_timed:
+        # If a peer's bytes come at most twice as fast as its own, those show nothing of the site's link.
+        is_crowded = is_awaited and is_timed and 2 * crowding_s > PROBE_BYTES * s_per_byte
+        if is_awaited and is_timed and not is_crowded:
             self._link_s, self._link_bytes = self._link_s + awaited_s, self._link_bytes + size
         if self._link_bytes:
             self._s_per_byte = self._link_s / self._link_bytes
         elif size and not self._s_per_byte:
             self._s_per_byte = awaited_s / size
-        link_s, is_held = self._s_per_byte * self.unchecked_bytes, is_timed and not is_awaited
-        is_passed_over = is_held and 2 * size * self._s_per_byte < seconds
-        return Pace(self._size, self.unchecked_bytes, link_s, is_held, is_passed_over=is_passed_over)
+        s_per_byte = 0.0 if is_crowded and not self._link_bytes else self._s_per_byte
+        is_held = is_crowded or (is_timed and not is_awaited)
+        is_passed_over = is_held and s_per_byte > 0 and 2 * size * s_per_byte < seconds
+        return Pace(
+            self._size, self.unchecked_bytes, s_per_byte * self.unchecked_bytes, is_held, is_crowded, is_passed_over
+        )
 
 
 def crowding_s(queueing_s: float, peers: Collection[Load]) -> float:

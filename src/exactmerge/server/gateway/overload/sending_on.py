@@ -1,6 +1,7 @@
 """Sends uploads on to other nodes, by flow/lateness.py. Their sites resume there, from the start that is stored."""
 
 import asyncio
+import logging
 import math
 import statistics
 from collections.abc import Collection, Hashable, Mapping
@@ -22,6 +23,8 @@ from exactmerge.flow.lateness import (
 from exactmerge.server import host
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.health import Health
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -98,7 +101,9 @@ class SendingOn:
         if now < self._late_since + LATE_S:
             return []
         self._wary_until, self._usual_per_s = now + WARY_S, comparison.usual.bytes_per_s
-        return comparison.to_send_on(movable, max(1, len(self._mirror.view.fit) - 1))
+        chosen = comparison.to_send_on(movable, max(1, len(self._mirror.view.fit) - 1))
+        log.info("sending %d late uploads on: %s against %s", len(chosen), own, usual)
+        return chosen
 
     def _observe(self, now: float, admitted: Collection[Admitted], crowded_s: float) -> dict[Admitted, Pace]:
         watches = {each: each.watch for each in admitted if each.watch and not each.eviction.expired()}

@@ -96,7 +96,7 @@ class Arrival:
                     records = await source.take(header.total_size - header.offsets[1])
                 if records is not None:
                     _note_whole(source)
-                    services.admission.note_checked(header.total_size, 0)
+                    services.admission.note_checked(0, 0)  # It leaves the count with its batch.
                     return await self._in_a_batch(cover, records)
             return await self._streamed(cover, source, unkept)
 
