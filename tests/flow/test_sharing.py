@@ -1,6 +1,6 @@
 import pytest
 
-from exactmerge.flow.sharing import FIRST_STEP, Lot, Speed, to_hand_over
+from exactmerge.flow.sharing import LEAST_STEP, Lot, Speed, Taker, to_hand_over
 
 
 def test_a_speed_counts_only_the_time_in_which_some_job_works_and_forgets_the_past():
@@ -14,11 +14,12 @@ def test_a_speed_counts_only_the_time_in_which_some_job_works_and_forgets_the_pa
     assert speed.per_s == pytest.approx(5, rel=0.01)
 
 
-def test_a_step_takes_about_a_second_and_has_at_least_one_upload():
+def test_a_step_takes_about_a_second_once_the_round_has_closed():
     speed = Speed()
-    assert (speed.step(3, 1e9), speed.step(100, 1e9)) == (3, FIRST_STEP)
+    assert speed.step(100, 1e9, is_open=False) == LEAST_STEP
     speed.begin(0), speed.end(1, 50)
-    assert [speed.step(100, work) for work in (0, 50, 200, 1e9)] == [100, 100, 25, 1]
+    assert [speed.step(100, work, False) for work in (50, 200, 1e9)] == [100, 25, LEAST_STEP]
+    assert speed.step(100, 500, is_open=True) == 50
 
 
 @pytest.mark.parametrize(
@@ -36,4 +37,11 @@ def test_a_step_takes_about_a_second_and_has_at_least_one_upload():
 )
 def test_a_taker_gets_the_shards_that_end_the_work_sooner(lots_s, takers_speed, most, taken):
     lots = [Lot([shard], left, 150_000_000) for shard, left in enumerate(lots_s)]
-    assert to_hand_over(lots, most, sum(lots_s), 1, takers_speed) == taken
+    assert to_hand_over(lots, sum(lots_s), 1, Taker(takers_speed, most, room=0), is_open=False) == taken
+
+
+@pytest.mark.parametrize(("left", "room", "count"), [(5, 0, 0), (5, -1, 0), (5, 1, 1), (9, 0, 2)])
+def test_a_backlog_that_may_pass_gives_no_node_more_than_its_share_to_finish(left, room, count):
+    """While the uploads take nine tenths of the owner's cores."""
+    lots = [Lot([shard], left / 4, 150_000_000) for shard in range(4)]
+    assert len(to_hand_over(lots, left, 0.1, Taker(1, 4, room), is_open=True)) == count

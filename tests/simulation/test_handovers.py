@@ -3,6 +3,7 @@
 import time
 from functools import partial
 
+from exactmerge.flow import sharing
 from exactmerge.server.merger import moving
 from exactmerge.server.merger.handovers import Handovers
 from tests.simulation import substitutes, timing
@@ -33,11 +34,15 @@ def rush(cluster, case, **sizes):
     Returns the seconds until the publish, what the results are, and how many uploads each sum that moved had.
     """
     substitutes.MERGE_SHARE /= 120
+    sharing.LEAST_STEP = 1  # Each upload stands for many.
     nodes, unpack, moved = cluster.add_nodes(4, Hardware(cores=1, memory_bytes=32 << 30)), moving.unpack, []
 
     async def watched(lead, source, totals, run):
         moved.append(lead.summed)
         taker = next(node for node in nodes if node.process is cluster.world.running)
+        assert not taker.node._tools.handovers["model"].offer("a third", sharing.Taker(1e30, 9, 9)), (
+            "they have not come"
+        )
         if case in FAULTS and len(moved) == 1:
             cluster.after(0.05, lambda: FAULTS[case](nodes[0], taker))
         elif case == "a bit flips":

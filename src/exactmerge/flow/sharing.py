@@ -15,7 +15,8 @@ SPEED_MEMORY_S = 3.0  # of work. Integer sums make one product for some hundred 
 TAKEN_SPEED = 0.75  # of the taker's. One sum keeps fewer cores busy than several do.
 MOVED_BYTES_PER_S = 250e6
 LEAST_GAIN_S = 1.0
-STEP_S, FIRST_STEP = 1.0, 8  # The second is in uploads, since no speed is known yet.
+# Each step also waits for some turns of the loop, which can take a second while uploads come in.
+STEP_S, OPEN_STEP_S, LEAST_STEP = 1.0, 5.0, 16  # The last is in uploads.
 IDLE_S = 1.0  # of work left, from which a node looks for more
 
 
@@ -37,9 +38,10 @@ class Speed:
         self._work += work
         self.per_s = self._work / self._took_s if self._took_s else 0.0
 
-    def step(self, uploads: int, work: float) -> int:
-        """How many of these to add at once. Sums can move only between two steps."""
-        return math.ceil(uploads * min(1.0, STEP_S * self.per_s / max(1.0, work))) or min(uploads, FIRST_STEP)
+    def step(self, uploads: int, work: float, is_open: bool) -> int:
+        """The most of these to add at once. Sums can move only between two steps."""
+        step_work = (OPEN_STEP_S if is_open else STEP_S) * self.per_s
+        return max(LEAST_STEP, math.ceil(uploads * step_work / max(1.0, work)))
 
     def _pass(self, now: float) -> None:
         span_s, self._at = (now - self._at) * bool(self._under_way), now
@@ -55,9 +57,15 @@ class Lot(NamedTuple):
     size: int  # of their sums, in bytes
 
 
+class Taker(NamedTuple):
+    speed: float
+    most: int  # shards
+    room: int  # for shards, until it has more than its share to finish
+
+
 def patience_s(size: int) -> float:
     """For sums of so many bytes. The giver first ends its step, and may be giving others at once."""
-    return 5 * STEP_S + 4 * size / MOVED_BYTES_PER_S
+    return OPEN_STEP_S + STEP_S + 4 * size / MOVED_BYTES_PER_S
 
 
 def is_worth_asking(left_s: float, is_open: bool) -> bool:
@@ -65,17 +73,19 @@ def is_worth_asking(left_s: float, is_open: bool) -> bool:
     return left_s > (BEHIND_S if is_open else 2 * LEAST_GAIN_S)
 
 
-def to_hand_over(lots: Sequence[Lot], most: int, left: float, speed: float, takers_speed: float) -> list[int]:
+def to_hand_over(lots: Sequence[Lot], left: float, speed: float, taker: Taker, is_open: bool) -> list[int]:
     """The smallest of the lots, out of all the work that is `left`: as few as gain half of what more could.
 
-    Other takers may come for the rest.
+    Other takers may come for the rest. An open round's backlog may be gone once the uploads leave the cores to it.
+    So unless it is long for the taker too, that gets no shard that would make it the last to finish.
     """
+    most = taker.most if not is_open or left / taker.speed > BEHIND_S else min(taker.most, max(0, taker.room))
     lots = sorted(lots, key=lambda lot: lot.left)
     del lots[bisect_right(list(accumulate(len(lot.shards) for lot in lots)), most) :]
     own_s, takers_s, gains_s = left / speed, 0.0, [0.0]
     for lot in lots:
         own_s -= lot.left / speed
-        takers_s += lot.size / MOVED_BYTES_PER_S + lot.left / (TAKEN_SPEED * takers_speed)
+        takers_s += lot.size / MOVED_BYTES_PER_S + lot.left / (TAKEN_SPEED * taker.speed)
         gains_s.append(left / speed - max(own_s, takers_s))
     enough_s = max(LEAST_GAIN_S, max(gains_s) / 2)
     count = next((count for count, gain_s in enumerate(gains_s) if gain_s >= enough_s), 0)

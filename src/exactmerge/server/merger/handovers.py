@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow import sharing
-from exactmerge.flow.sharing import Lot, Speed
+from exactmerge.flow.sharing import Lot, Speed, Taker
 from exactmerge.flow.speculation import LEAST_OVERRUN_S
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
@@ -84,12 +84,14 @@ class Handovers:
         self._counted = len(counted)
         return self._components
 
-    def _left(self, job: Job) -> float:
-        return (self._all_components() - job.components) * job.cost_of(job.shards)
+    def _settled_jobs(self) -> list[Job]:
+        """One whose sums are on their way seems to have all its work left, and has nothing to pass on."""
+        return [job for job in self._jobs if not job.resume]
 
     def left_s(self) -> float:
         """Until this node has added all the uploads so far."""
-        return sum(map(self._left, self._jobs)) / self.speed.per_s if self.speed.per_s else 0.0
+        left = sum((self._all_components() - job.components) * job.cost_of(job.shards) for job in self._settled_jobs())
+        return left / self.speed.per_s if self.speed.per_s else 0.0
 
     def _size(self, shards: Iterable[int]) -> int:
         return sum(8 * self._layout.shards[shard].weights for shard in shards)
@@ -104,16 +106,17 @@ class Handovers:
     def _is_promised(self, lot: Lot) -> bool:
         return any(host.now() < self._promised[shard][1] for shard in lot.shards if shard in self._promised)
 
-    def offer(self, taker: str, speed: float, most: int) -> list[int]:
-        """At most so many shards, all of one job."""
-        if not (speed > 0 and sharing.is_worth_asking(self.left_s(), self._model.round.open)):
+    def offer(self, node: str, taker: Taker) -> list[int]:
+        """Shards of one job."""
+        is_open = self._model.round.open
+        if not (taker.speed > 0 and sharing.is_worth_asking(self.left_s(), is_open)):
             return []
-        kept = [[lot for lot in self._lots(job) if not self._is_promised(lot)] for job in reversed(list(self._jobs))]
+        kept = [[lot for lot in self._lots(job) if not self._is_promised(lot)] for job in self._settled_jobs()[::-1]]
         left = sum(lot.left for lots in kept for lot in lots)
         for lots in sorted(kept, key=lambda lots: -sum(lot.left for lot in lots)):
             own = [lot for lot in lots if self._assigned.own.issuperset(lot.shards)]
-            if shards := sharing.to_hand_over(own, most, left, self.speed.per_s, speed):
-                self._promised |= dict.fromkeys(shards, (taker, host.now() + OFFER_S))
+            if shards := sharing.to_hand_over(own, left, self.speed.per_s, taker, is_open):
+                self._promised |= dict.fromkeys(shards, (node, host.now() + OFFER_S))
                 return shards
         return []
 
@@ -136,7 +139,7 @@ class Handovers:
     def wants_work(self) -> bool:
         """Light sums are not worth a question."""
         is_due = host.now() >= self._ask_at and self.speed.busy_s > LEAST_OVERRUN_S and self._assigned.seats > 1
-        return is_due and self.left_s() < sharing.IDLE_S
+        return is_due and not any(job.resume for job in self._jobs) and self.left_s() < sharing.IDLE_S
 
     async def find_work(self, most: int) -> None:
         """From the latest of some owners."""
@@ -154,7 +157,8 @@ class Handovers:
                 lambda some: 2 * len(some) >= len(asked),
                 ANSWER_GRACE_S,
             )
-            query = urlencode({"taker": self._store.node, "speed": self.speed.per_s, "most": most})
+            room = math.ceil(len(owners) / max(1, self._assigned.seats)) - len(self._assigned.own)
+            query = urlencode({"taker": self._store.node, **Taker(self.speed.per_s, most, room)._asdict()})
             path = f"offer/{self._name}/{number}?{query}"
             for owner in sorted(left_s, key=left_s.__getitem__, reverse=True):
                 if not sharing.is_worth_asking(left_s[owner], is_open):

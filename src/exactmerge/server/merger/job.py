@@ -59,7 +59,7 @@ class Job:
         self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
         self.components = 0  # of the uploads that it has summed
         self.speed = Speed()  # The scheduler gives all its jobs the same one.
-        self.resume: Resume | None = None
+        self.resume: Resume | None = None  # until its sums have come, or failed to
         self._open: Sums | None = None  # while they have exactly those uploads
         self._adding, self._has_summed = asyncio.Lock(), False
         self._wasted: set[int] = set()  # shards that wait for the others, to be summed again
@@ -227,13 +227,15 @@ class Job:
         self._wasted.clear()
 
     async def _begin_sums(self) -> Sums:
-        self.summed, self.components, self._has_summed, resume, self.resume = [], 0, False, self.resume, None
+        self.summed, self.components, self._has_summed = [], 0, False
         heads = await self._inputs.heads(self.shards)
         fresh = partial(Sums, self._layout, heads=heads, number=self.round.number)
-        if resume and self.shards and (summed := await resume(self.shards, sums := fresh(self._specs()))):
-            self.summed, self.components = summed, components_of(self._model, self._layout, summed)
-            return sums
-        return fresh(self._specs())
+        sums = fresh(self._specs())
+        if self.resume and self.shards:
+            self.summed, self.resume = await self.resume(self.shards, sums), None
+            self.components = components_of(self._model, self._layout, self.summed)
+            return sums if self.summed else fresh(self._specs())
+        return sums
 
     async def _sum(self, is_dense: bool) -> dict[int, list[Accumulator]] | None:
         sums = self._open = await self._begin_sums()
@@ -262,7 +264,7 @@ class Job:
         """The first of the wave, which leave it."""
         sums.keep(self.shards)
         cost, work, self._open = self.cost_of(self.shards), 0, None
-        some = wave[: self.speed.step(len(wave), cost * self._components_of(wave))]
+        some = wave[: self.speed.step(len(wave), cost * self._components_of(wave), self._model.round.open)]
         components = self._components_of(some)
         self.speed.begin(began := host.now())
         try:

@@ -47,6 +47,8 @@ class Lookout:
         """The shards to repeat, and those to give up. An owner is asked only if its last answer leaves doubt."""
         if model.round.open and self._busy_s >= self._compared_at_s + COMPARE_S:
             await self._compare_efforts()
+        if not self._assigned.seats:  # as when it has stepped aside meanwhile
+            return [], set()
         doubtful = {*self._behind(model, repeated), *(repeated if model.round.open else ())}
         if owners := {
             self._assigned.owners[shard] for shard in doubtful if self._summed_of(shard) < len(model.counted)

@@ -13,6 +13,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, sent_bytes
 from exactmerge.flow.queueing import Urgency
+from exactmerge.flow.sharing import Taker
 from exactmerge.flow.speculation import Effort
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
@@ -57,7 +58,7 @@ class Giving(Protocol):
 
     def given(self) -> dict[int, int]: ...
     def left_s(self) -> float: ...
-    def offer(self, taker: str, speed: float, most: int) -> list[int]: ...
+    def offer(self, node: str, taker: Taker) -> list[int]: ...
     def give(self, taker: str, shards: list[int], make: str) -> AsyncGenerator[Buffer, None]: ...
 
 

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.constants import PROBE_BYTES, SMALL_UPLOAD_BYTES
+from exactmerge.flow.sharing import Taker
 from exactmerge.flow.speculation import Effort
 from exactmerge.formats.api import Running, Usage
 from exactmerge.formats.documents import encode
@@ -65,7 +66,8 @@ class StartQuery(Struct):
 class OfferQuery(Struct):
     taker: str
     speed: float
-    most: Number  # shards
+    most: int
+    room: int
 
 
 class SumsQuery(Struct):
@@ -262,7 +264,8 @@ async def left(call: Call) -> float:
 async def offer(call: Call) -> list[int]:
     """The shards that an idle node of this speed should take."""
     asked = call.query(OfferQuery)
-    return call.services.giving(call.path("name"), call.number("round")).offer(asked.taker, asked.speed, asked.most)
+    taker = Taker(asked.speed, asked.most, asked.room)
+    return call.services.giving(call.path("name"), call.number("round")).offer(asked.taker, taker)
 
 
 @routes.add("POST", "/peer/sums/{name}/{round}", Access.PEER)
