@@ -1102,6 +1102,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 ## Memory and load
 
 - [A node that had missed the publish held its uploads until it had read every head](cold-heads.md)
+- [Sums were made again although their node still had them](sums-made-again-without-a-fault.md)
 - [A crowded node cut off a slow scrape of its metrics](crowded-node-cuts-a-scrape.md)
 - [Sums that were called off stayed in memory](abandoned-sums-stay-in-memory.md)
 - [Abandoned tries stayed in the line of checks](abandoned-tries-stay-in-line.md)
