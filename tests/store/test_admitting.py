@@ -30,7 +30,7 @@ from exactmerge.server.store.meter import Meters
 def gate_for(nodes="abc", memory_bytes=1):
     """By default with room for one upload, and one core."""
     mirror, meters = SimpleNamespace(view=View(fit=frozenset(nodes))), Meters()
-    health = Health("a", mirror, SimpleNamespace(awaited_bytes=0, is_behind=False), None, meters)
+    health = Health("a", mirror, SimpleNamespace(awaited_bytes=0, sets_the_pace=False), None, meters)
     return admission.Admission(memory_bytes, mirror, meters, health, host.Threads(1, "check")), health
 
 

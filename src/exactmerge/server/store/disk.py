@@ -392,6 +392,11 @@ class Disk:
         """Few bytes arrive then, which must not pass for an idle node."""
         return self.sync_s > TICK_S
 
+    @property
+    def sets_the_pace(self) -> bool:
+        """Of most blobs that arrive. A disk whose syncs are merely long holds up few of those from slow links."""
+        return self.is_behind and 2 * sum(partial.is_syncing for partial in self.arriving) >= len(self.arriving)
+
     async def wait_for(self, work: Callable[[], T], crew: Crew | None = None) -> T:
         """For work that mostly waits. It may take or free room, which is measured afterwards."""
 
@@ -651,7 +656,7 @@ class Partial:
     def __init__(self, disk: Disk, blob: BlobId, size: int, reserve: Reserve, is_cold: bool, is_extra: bool) -> None:
         self.blob, self.size, self.reserve, self.written, self._is_cold = blob, size, reserve, 0, is_cold
         self.path = disk.folder / "partial" / f"{blob}.{host.token(4)}"
-        self._disk, self._synced, self.is_committing = disk, 0, False
+        self._disk, self._synced, self.is_committing, self.is_syncing = disk, 0, False, False
         self._is_extra = is_extra  # a copy beyond a quorum
         self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
         self._file: File | None = None
@@ -734,9 +739,12 @@ class Partial:
                         partial._file.uncache()
             then()
 
+        for partial in partials:
+            partial.is_syncing = True  # One whose sync fails is abandoned.
         with disk.meter.timing(), nullcontext() if partials[0]._is_extra else disk.needed.timing():
             await disk.wait_for(work)
         for partial in partials:
+            partial.is_syncing = False
             disk.meter.bytes += partial.written - partial._synced
             partial._synced = partial.written
 

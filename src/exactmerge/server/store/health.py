@@ -70,7 +70,7 @@ class Health:
     @property
     def waits_for_disk(self) -> bool:
         """The page cache takes any number of uploads at once, which must not pass for room."""
-        return self._disk.is_behind
+        return self._disk.sets_the_pace
 
     def learn_intake(self, bytes_per_s: float | None) -> None:
         self._capacity.learn_intake(host.now(), bytes_per_s)
