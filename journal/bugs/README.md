@@ -1000,6 +1000,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A node with a dead disk stayed up and ready](failed-disk-is-not-noticed.md)
 - [One file that hung on reads was not noticed](file-that-hangs.md)
 - [Nodes on a slow disk called themselves hung](slow-disk-passes-for-hung.md)
+- [A stall of the SQLite ledger's disk ended the nodes' leases](stalled-ledger-ends-leases.md)
 - [Files stayed uncounted after a failed removal or sync](files-left-uncounted-after-errors.md)
 - [One site could fill a node's disk with a form](form-past-its-limit.md)
 - [A node could not start on a full disk](full-disk-stops-restart.md)
