@@ -37,8 +37,8 @@ Most of that time is not the disk's. With the folders in memory, on crowded core
 
 | Change | A save, ms | A confirmation, ms |
 |---|---|---|
-| Half as many calls | 9.1, 7.7, 8.1 | 31.4, 20.6, 19.8 |
-| And up to three questions at once | 7.4, 7.1, 9.0 | 18.5, 15.6, 22.9 |
+| Half as many calls | 9.1, 7.7, 8.1, 10.6 | 31.4, 20.6, 19.8, 30.1 |
+| And up to three questions at once | 7.4, 7.1, 9.0, 9.4 | 18.5, 15.6, 22.9, 23.9 |
 
 Those are means over the receipts of `exactmerge bench --sites 20 --nodes 3 --ledger etcd --rounds 6 --pulls 0`, in turns. A save also has two syncs in place of three, since the spare file is never read.
 **The gain in a whole round is not shown.** On a host that stole cores, one run each gave median receipts of 0.22 s for 0.10.1, 0.26 s with one question and 0.40 s with three. Rounds of 3,000 tiny uploads took 7.8 and 8.1 s on 0.10.1 there, and 10.2 and 10.3 s now. On four crowded cores, 2,000 took 6.9 and 7.4 s against 6.6 and 8.4.
