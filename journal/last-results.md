@@ -57,6 +57,11 @@ Seconds from the close to the publish on real processes, from `benchmarks/slow_m
 |---|---|---|---|
 | A lossless rush of 300 sites of rank 64, one run | All the time | 24.4 | 24.3 |
 | The same | 60% | 32.7 | 24.2 |
+| 130 such sites, three runs in turn | 60% | 15.7, 17.2, 16.0 | 12.7, 12.0, 11.1 |
+| 200 rounded uploads of rank 64, spread over 10 s | 40% | 3.3, 2.2, 3.4 | 4.0, 1.8, 1.8 |
+
+In the last two rows, "before" is the same commit with moves and the comparing of efforts switched off. The last row shows no sure gain, and the host was busy in its first pair.
+Its slow node trailed or stepped aside in every run, so its shards were repeated either way. Only the simulator has shown the node that keeps up.
 
 On 64 servers the last lossless sum came 12 s after the median one, where it had been 22. Nine of those 12 were the second mistake below.
 
@@ -74,9 +79,9 @@ With a patch that moves sums at every chance, 238 seeds of combined faults moved
 | Suspect | Finding |
 |---|---|
 | A slow node | Sites left a request only if it was 4 times slower than usual. Now it is 2. See the table below. |
-| Cold caches | Not seen. On 64 servers 99% of the downloads began within 0.9 s of the publish, and the first 2 s moved over 14 GB a second. |
-| Third copies | During the downloads the nodes wrote 8 GB in a rounded round and 10 GB in a lossless one, beside 59 GB to sites. That is at most 0.8 s, and mostly came in the second half. They stay, since a deferred version is nothing but its uploads. |
-| The fold | No node had ended its folds before the last download ended. Nodes that had served their sites began to read for them, about 10 GB in all. |
+| Cold caches | Not seen. On 64 servers 99% of the downloads began within 0.9 s of the publish, and a rounded round's first 2 s moved over 14 GB a second. |
+| Third copies | During the downloads the nodes wrote 8 GB in a rounded round and 10 GB in a lossless one, beside 59 GB to sites. That is about 0.8 s of the links, and mostly came in the second half. They stay, since a deferred version is nothing but its uploads. |
+| The fold | No node had ended its folds before the last download ended. Nodes that had served their sites began to read for them, about 10 GB by the nodes' counters. |
 
 Seconds for 372 simulated clinics to fetch 28 MB from 12 nodes: 90% of them, and 99%.
 
@@ -92,5 +97,6 @@ The last column gained nothing in the slowest 1%, so it was dropped.
 ## What is left
 
 - A node that steps aside for a minute and returns goes on with its sums, while its heirs are further. One of the two works in vain.
+- Sums that a node is sending count against its memory only while their job has other shards.
 - A fold is repeated only if its node stands still. A slow node that keeps recording folds keeps them all.
 - A node that has taken shards and recorded its own is asked by no third node, so those shards move again only to their first owner.

@@ -9,4 +9,6 @@
 **Fix:** `HeadReader` goes by the state of the round. While that is open, it reads the heads that are not here. It looks once more when the first upload is accepted, and then waits for no room.
 Before that only the newest version of all may displace other models' heads, or a node with many models would read them all at its start and keep the last.
 
+**Gain:** On 6 real nodes with 224 matrices of 1024 x 1024, one was restarted before a rush of 100 sites. The slowest upload took 1.2, 1.2 and 0.8 s, where it had taken 2.1, 2.0 and 1.9 (`benchmarks/slow_merger.py --troubles restarted`). It was not timed at the full size.
+
 **Test:** `tests/simulation/test_warm_heads.py` and `tests/store/test_heads.py`.
