@@ -64,6 +64,7 @@ In the last two rows, "before" is the same commit with moves and the comparing o
 Its slow node trailed or stepped aside in every run, so its shards were repeated either way. Only the simulator has shown the node that keeps up.
 
 On 64 servers the last lossless sum came 12 s after the median one, where it had been 22. Nine of those 12 were the second mistake below.
+With that mended, half, 90% and all had their sums at 69.8, 71.5 and 73.6 s, against 65.8, 76.8 and 84.2 for 0.10.1 on the same machines. That round had other changes too.
 
 What we got wrong:
 

@@ -1177,6 +1177,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 ## Tests and benchmarks
 
+- [A test of moving sums passed only by its seed](handover-test-passes-by-its-seed.md)
 - [The audit's test damaged a blob that nodes read by themselves](audit-test-damages-a-blob-that-nodes-read.md)
 - [The benchmark's own uploads were refused, and it gave no reason](bench-refuses-its-own-uploads.md)
 - [The heirs' test closed its round before the fault was known](heirs-test-closes-before-the-fault-is-known.md)

@@ -3,7 +3,7 @@
 import time
 from functools import partial
 
-from exactmerge.flow import sharing
+from exactmerge.flow import sharing, speculation
 from exactmerge.server.merger import moving
 from exactmerge.server.merger.handovers import Handovers
 from tests.simulation import substitutes, timing
@@ -50,6 +50,8 @@ def rush(cluster, case, **sizes):
         await unpack(lead, source, totals, run)
 
     moving.unpack = watched
+    if case in ("off", "on"):  # On some seeds a repeat gains as much, and would hide what the moves do.
+        speculation.Pace.to_repeat = lambda *_: []
     if case == "off":
         Handovers.wants_work = lambda _: False
     elif case == "unlike nodes":
@@ -67,7 +69,7 @@ def test_sums_that_move_end_a_rush_sooner_and_give_the_same_version_whatever_fai
     unaided_s, expected, _ = outcomes.pop("off")
     assert outcomes["on"][0] < 0.85 * unaided_s
     for case, (published_s, results, moved) in outcomes.items():
-        assert results == expected and published_s < 2 * unaided_s, case
+        assert results == expected and published_s < 1.5 * unaided_s, case
         assert moved and all(moved) != (case == "unlike nodes"), case
 
 
