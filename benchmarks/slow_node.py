@@ -5,6 +5,7 @@
 The trouble is `cores`, `disk`, `link` or `none`, and the share of its speed that the last node keeps. It begins 2 s
 into each timed round, and ends with that round. Each node has a core, a network namespace behind a shaped link, and
 a modelled disk over a folder in memory. The load takes over half of each core and link, so that half is too little.
+On a machine that is much slower or faster, give other `--sites`: the healthy nodes must keep up with their links.
 """
 
 import argparse
