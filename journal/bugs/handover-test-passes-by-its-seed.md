@@ -7,3 +7,5 @@
 **Fix:** Both runs now have no repeats. The ratio is then 0.62 to 0.74 on six seeds, with whole matrices and with cut ones, and the limit stays. The cases with faults keep their repeats, and must end within 1.5 times the run without either, where it was twice the run with repeats.
 
 So against repeats, moves gained from nothing to a third in this scene.
+
+On another seed the test's own probe failed, since it forbade a taker to offer any shard. It now forbids only those whose sums are arriving.

@@ -40,9 +40,9 @@ def rush(cluster, case, **sizes):
     async def watched(lead, source, totals, run):
         moved.append(lead.summed)
         taker = next(node for node in nodes if node.process is cluster.world.running)
-        assert not taker.node._tools.handovers["model"].offer("a third", sharing.Taker(1e30, 9, 9)), (
-            "they have not come"
-        )
+        arriving = {shard for job in taker.node._tools.summing if job.resume for shard in job.shards}
+        offered = taker.node._tools.handovers["model"].offer("a third", sharing.Taker(1e30, 9, 9))
+        assert arriving.isdisjoint(offered), "they have not come"
         if case in FAULTS and len(moved) == 1:
             cluster.after(0.05, lambda: FAULTS[case](nodes[0], taker))
         elif case == "a bit flips":
