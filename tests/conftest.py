@@ -3,8 +3,10 @@
 import asyncio
 import gc
 import os
+import sys
 import tempfile
 import time
+import zlib
 from contextlib import ExitStack
 from itertools import islice
 from pathlib import Path
@@ -37,6 +39,20 @@ def pytest_collection_finish():
     """A full garbage collection of what the tests have imported stalls a worker for half a second or more."""
     gc.collect()
     gc.freeze()
+
+
+def _seed_torch(name):
+    """Or the tests that a worker happened to run before would choose a test's adapters, batches and dropout."""
+    if torch := sys.modules.get("torch"):
+        torch.manual_seed(zlib.crc32(name.encode()))
+
+
+def pytest_runtest_setup(item):
+    _seed_torch(f"fixtures of {item.nodeid}")
+
+
+def pytest_runtest_call(item):
+    _seed_torch(item.nodeid)
 
 
 def _stop(folder):
