@@ -338,6 +338,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A review of the code by reading](review.md)
 - [A quicker gate](quick-gate.md)
 - [Races in the gate](races.md)
+- [Making races likely](steady-tests.md)
 - [Repeating the tests that had failed now and then](repeated-tests.md)
 - [The checks of 0.11.0](checks-of-0.11.0.md)
 
