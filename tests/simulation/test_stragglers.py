@@ -8,6 +8,8 @@ from contextlib import asynccontextmanager
 import pytest
 
 from exactmerge.client.http import uploading
+from exactmerge.server.gateway.overload.admission import Admission
+from exactmerge.server.gateway.upload.receiving import Arrival
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.witness.ledger_checkpoint import Memory
 from tests.simulation import timing
@@ -110,3 +112,27 @@ def receipt_from_a_node_whose_disk_crawls(cluster):
 def test_a_receipt_does_not_wait_for_the_disk_of_a_node_that_has_stepped_aside_since():
     was_held, seconds = simulate(receipt_from_a_node_whose_disk_crawls, scale=256)
     assert was_held and seconds < 10
+
+
+def place_in_line_after_a_delay(cluster):
+    """The node needs 15 s before an upload's first step. Returns the time that it queues by, and its link's."""
+    cluster.add_nodes(3)
+    federation, places = timing.Federation(cluster, 1, 28, [timing.link(100, 3)], [64]), []
+    judge, compute = Arrival._judge, Admission.compute
+
+    async def late(self, parts):
+        await asyncio.sleep(15 * (parts.start == 1))
+        return await judge(self, parts)
+
+    def noted(self, left_s, work):
+        places.append(left_s)
+        return compute(self, left_s, work)
+
+    Arrival._judge, Admission.compute = late, noted
+    floor_s = federation.round().up_floor_s
+    return places[0], floor_s
+
+
+def test_a_slow_link_gets_its_place_in_line_although_its_first_step_has_waited_in_buffers():
+    queued_by_s, link_s = simulate(place_in_line_after_a_delay, scale=256)
+    assert 0.7 * link_s < queued_by_s < 1.5 * link_s

@@ -66,6 +66,7 @@ class Stream:
 
     def __init__(self) -> None:
         self.bytes, self._waited_s = 0, 0.0
+        self._first_s_per_byte = 0.0
         self.asked_at: float | None = None  # while the node waits for its next bytes
 
     def awaited_s(self, now: float) -> float:
@@ -76,8 +77,12 @@ class Stream:
         self.bytes += size
         self._waited_s += waited_s
 
+    def end_first_look(self) -> None:
+        """The node has read without a pause so far. Later bytes may wait in buffers, and so seem to come at once."""
+        self._first_s_per_byte = self.seconds_for(1) if self.is_slow else 0.0
+
     def seconds_for(self, size: int) -> float:
-        return size * self._waited_s / max(1, self.bytes)
+        return size * max(self._first_s_per_byte, self._waited_s / max(1, self.bytes))
 
     @property
     def is_slow(self) -> bool:

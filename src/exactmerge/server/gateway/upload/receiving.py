@@ -98,6 +98,8 @@ class Arrival:
                     _note_whole(source)
                     services.admission.note_checked(0, 0)  # It leaves the count with its batch.
                     return await self._in_a_batch(cover, records)
+            if header.total_size > STEP_BYTES and not (isinstance(source, Resumable) and source.resumes):
+                await _time_the_link(source, min(STEP_BYTES // 4, header.total_size - header.offsets[1]))
             return await self._streamed(cover, source, unkept)
 
     async def _judge(self, parts: range) -> Judge | None:
@@ -226,6 +228,14 @@ class Arrival:
                 raise Damaged(f"the stored header of blob {self.blob.hash} has changed")
             for at in range(self.header.offsets[0], size, STEP_BYTES):
                 await disk.run(functools.partial(checker.feed, await stored.read(min(STEP_BYTES, size - at))))
+
+
+async def _time_the_link(source: Source, size: int) -> None:
+    """Before the node waits for anything else. A slow link that passed for a fast one would be checked last."""
+    with suppress(Cut):  # Streaming meets it again.
+        taken = await source.take(size)
+        source.held = [*taken, *source.held]
+        source.stream.end_first_look()
 
 
 def _note_whole(source: Source) -> None:
