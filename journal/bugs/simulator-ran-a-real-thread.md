@@ -12,4 +12,4 @@ The machine leaked in too: its cores and memory set how many jobs a client begin
 
 The test also relied on six rounds to bring both a lost head and one that is given up, which any change to the nodes could undo. It now goes on until it has met both, and checks each of those rounds.
 
-**Test:** Without the new `submit`, every scene that exports a cut matrix fails at the thread's start.
+**Test:** Without the new `submit`, every scene that exports a cut matrix fails at the thread's start. With it, 395 scenes ended at the same time and after the same number of events, on four cores and on three.
