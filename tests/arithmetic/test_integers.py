@@ -37,8 +37,8 @@ def every_way():
     """Whether halved, and whether in pairs."""
     for kernel in KERNELS:
         _integers.use(kernel)
-        yield False, False
-        yield _integers.can_halve(), True
+        for halved in range(_integers.can_halve() + 1):
+            yield from ((halved, False), (halved, True))
 
 
 def counts(values):
