@@ -53,13 +53,6 @@ async def write(ledger, *writes, guards=()):
     return await ledger.commit(Transaction(tuple(guards), writes))
 
 
-async def connect_for_a_rush(clients):
-    """A few at a time. On crowded cores, a whole rush's TLS handshakes at once outlast the time that each may take."""
-    for client in clients:
-        for calls in range(8, etcd.MOST_CALLS + 1, 8):
-            await asyncio.gather(*[write(client) for _ in range(calls)])
-
-
 async def watch_until(ledger, after, last):
     batches = []
     async with asyncio.timeout(30), aclosing(ledger.watch(after)) as watch:
@@ -107,7 +100,6 @@ async def test_writes_that_change_nothing_take_no_revision(ledger):
 
 
 async def test_one_of_many_racing_writers_wins(clients, monkeypatch):
-    await connect_for_a_rush(clients)
     monkeypatch.undo()  # All are answered within the usual limits.
     claims = (write(clients[i % 3], Put("seat", b"%d" % i), guards=[Is("seat", 0)]) for i in range(150))
     told = {i: revision for i, revision in enumerate(await asyncio.gather(*claims)) if revision}
@@ -116,7 +108,6 @@ async def test_one_of_many_racing_writers_wins(clients, monkeypatch):
 
 
 async def test_concurrent_commits_each_get_a_revision_and_reach_a_live_watch_in_order(clients):
-    await connect_for_a_rush(clients[:2])
     start = (await clients[0].snapshot()).revision
     watching = asyncio.create_task(watch_until(clients[2], start, start + 300))
     revisions = await asyncio.gather(*[write(clients[i % 2], Put(f"k{i}", b"v")) for i in range(300)])
