@@ -3,7 +3,7 @@
 import time
 from functools import partial
 
-from exactmerge.flow import sharing, speculation
+from exactmerge.flow import sharing
 from exactmerge.server.merger import moving
 from exactmerge.server.merger.handovers import Handovers
 from tests.simulation import substitutes, timing
@@ -40,9 +40,9 @@ def rush(cluster, case, **sizes):
     async def watched(lead, source, totals, run):
         moved.append(lead.summed)
         taker = next(node for node in nodes if node.process is cluster.world.running)
-        arriving = {shard for job in taker.node._tools.summing if job.resume for shard in job.shards}
-        offered = taker.node._tools.handovers["model"].offer("a third", sharing.Taker(1e30, 9, 9))
-        assert arriving.isdisjoint(offered), "they have not come"
+        assert not taker.node._tools.handovers["model"].offer("a third", sharing.Taker(1e30, 9, 9)), (
+            "they have not come"
+        )
         if case in FAULTS and len(moved) == 1:
             cluster.after(0.05, lambda: FAULTS[case](nodes[0], taker))
         elif case == "a bit flips":
@@ -50,8 +50,6 @@ def rush(cluster, case, **sizes):
         await unpack(lead, source, totals, run)
 
     moving.unpack = watched
-    if case in ("off", "on"):  # On some seeds a repeat gains as much, and would hide what the moves do.
-        speculation.Pace.to_repeat = lambda *_: []
     if case == "off":
         Handovers.wants_work = lambda _: False
     elif case == "unlike nodes":
