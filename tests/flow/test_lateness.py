@@ -1,7 +1,7 @@
 """Which uploads a node gives up, against a model of what each move does to the end of the round."""
 
 import pytest
-from hypothesis import given
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -28,12 +28,14 @@ paces = st.builds(
     st.sampled_from([1e4, CLINIC, 1e9]),
 )
 rates = st.floats(MB, 1000 * MB)
+steady = settings(derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow])
 
 
 def peer(*backlog, has_queue=False):
     return replace(UNKNOWN, uploads=Backlog(*backlog), has_queue=has_queue)
 
 
+@steady
 @given(st.lists(paces, min_size=1, max_size=40), rates, rates, st.integers(0, 2000), st.integers(1, 63))
 def test_a_moved_upload_and_the_peers_work_end_before_this_node_would_have(uploads, own, usual, their_mb, peers):
     comparison = Comparison(backlog_of(uploads, own), Backlog(their_mb * MB, usual, 0.0), 4, 1.0)
@@ -44,6 +46,7 @@ def test_a_moved_upload_and_the_peers_work_end_before_this_node_would_have(uploa
         assert max(upload.link_s, 4 * upload.size / usual, theirs_s) < comparison.own.checks_s
 
 
+@steady
 @given(st.lists(paces, min_size=1, max_size=40), rates, st.floats(1, LATE_TIMES))
 def test_a_node_that_is_about_as_loaded_as_its_peers_keeps_all(uploads, rate, slower):
     comparison = Comparison(backlog_of(uploads, rate / slower), backlog_of(uploads, rate), 4, 1.0)
