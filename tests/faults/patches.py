@@ -28,7 +28,7 @@ from exactmerge.server.asyncio_tools import Budget, spawn
 from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.overload.sending_on import SendingOn
 from exactmerge.server.gateway.routes import downloads
-from exactmerge.server.gateway.upload import upload_batches
+from exactmerge.server.gateway.upload import receiving, upload_batches
 from exactmerge.server.merger import deferring, fold_job, handovers, job, keeping, results, summing
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.writing import Writer
@@ -262,6 +262,7 @@ def send_uploads_on() -> None:
         return await compute(self, left_s, work)
 
     admission.Admission.compute, SendingOn._choose = after_a_wait, lambda *arguments: list(arguments[-1])
+    receiving.UNTIMED_BYTES = 0  # Or no upload of so small a model would be watched.
 
 
 def move_sums_about() -> None:

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from exactmerge.server.gateway.overload.sending_on import SendingOn
 from exactmerge.server.merger import moving
 from tests.simulation.runner import Run, simulate_each
 from tests.simulation.seeds import combined
@@ -31,6 +32,25 @@ def test_they_keep_them_when_every_upload_goes_in_a_batch():
 def test_they_keep_them_when_heads_are_given_up_and_sums_are_made_again():
     runs = (Run(combined, ("every_rare_path_of_a_merge", (), (), True), seed) for seed in range(80, 90))
     assert {one.seed: one.violations for one in simulate_each(runs, PROCESSES) if one.violations} == {}
+
+
+def with_moving_uploads(cluster):
+    """Also returns how many uploads were sent on."""
+    tick, moved = SendingOn.tick, set()
+
+    def counted(self, admitted):
+        tick(self, admitted)
+        moved.update(upload for upload in admitted if upload.eviction.when() == 0)
+
+    SendingOn.tick = counted
+    return combined(cluster, "send_uploads_on"), len(moved)
+
+
+@pytest.mark.long
+def test_they_keep_them_when_uploads_are_sent_on():
+    outcomes = list(simulate_each((Run(with_moving_uploads, (), seed) for seed in range(10)), PROCESSES))
+    assert {one.seed: one.violations for one, _ in outcomes if one.violations} == {}
+    assert sum(moved for _, moved in outcomes) >= 10
 
 
 def with_moving_sums(cluster, folds):
