@@ -64,3 +64,71 @@ That node had had one stall. It then idled for 60 s among nodes that were bound 
 
 Two slow servers cost almost nothing, and the lossless close came 10 s sooner. But that commit also had [paired float64 products](paired-products.md), which turned out to be 18% slower on Zen 4, so a node took 222 CPU s.
 Half of the servers had `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. We lost the records that would have shown its effect.
+
+## After
+
+`682e6ff3` is 0.10.1. It and `b34e8924` ran on a fourth cluster, the newer first. Each column is one round, and every matrix was within 8e-8 by the probes. The hosts took 2 to 4% of the cores.
+*Slowed* is the next round, with a real-time process taking 50% of one server's cores and 70% of another's.
+
+| | Rounded, 0.10.1 | Now | Slowed, 0.10.1 | Now | Lossless, 0.10.1 | Now |
+|---|---|---|---|---|---|---|
+| **Ready p99** | **39.3** | **36.9** | **41.7** | **42.0** | **95.6** | **85.1** |
+| The goal | | 37 | | 37 | | 67 |
+| **The limit** | 24.6 | 25.3 | 24.6 | 25.3 | 30.7 | 31.2 |
+| Sites have their receipts: half, 90%, the last | 6.8, 11.9, 24.9 | 7.6, 12.2, 24.2 | 6.4, 11.9, 30.7 | 7.7, 14.0, 29.9 | 25.3, 35.9, **63.6** | 28.6, 37.0, 52.8 |
+| Nodes have their results | 26.8, 27.6, 30.1 | 25.8, 26.2, 26.4 | 32.5, 33.0, 33.4 | 31.8, 32.5, 32.7 | 66.7, 77.1, **84.7** | 70.4, 71.7, 73.9 |
+| Sites are ready | 36.2, 37.5, 40.0 | 33.4, 34.8, 37.5 | 38.6, 39.9, 42.7 | 38.3, 39.8, 43.0 | 91.9, 93.1, 96.3 | 81.1, 83.4, 85.3 |
+| One upload: typical, slowest 1% | 6.5, 21.2 | 7.3, 20.5 | 6.2, 20.4 | 7.3, 20.4 | 24.9, 43.8 | 28.0, 41.4 |
+| One download: the same | 4.6, 7.7 | 5.2, 8.8 | 4.5, 7.5 | 5.0, 8.7 | 4.5, 8.3 | 5.3, 9.2 |
+| Sites until 90% are ready: on their links; waiting for nodes, other sites, the merge | 20%; 13%, 48%, 15% | 23%; 17%, 48%, 7% | 19%; 11%, 60%, 7% | 20%; 17%, 56%, 7% | 0%; 32%, 41%, 24% | 0%; 40%, 31%, 26% |
+| The nodes' cores until then: computing, kernel, stolen, idle | 31%, 15%, 2%, 51% | 32%, 18%, 2%, 48% | 31%, 15%, 2%, 52% | 30%, 14%, 2%, 54% | 44%, 23%, 4%, 30% | 48%, 28%, 4%, 19% |
+| A node's CPU s: on the clock, in all | 56, 65 | 54, 62 | 58, 67 | 55, 64 | 188, 198 | 188, 207 |
+| GB written in all | 103 | 114 | 113 | 114 | 433 | 539 |
+
+No node waited for its disk. The seeds differed, and the newer runs' sites downloaded 11 to 13% more, which explains their longer downloads and higher limits.
+The lossless round writes more since 0.11.0 makes the third copies of a deferred version's uploads at once.
+
+**With two slowed servers, the new code gained nothing in this pair.** Its last three receipts came at 27 to 30 s, and 0.10.1's last eight at 30 to 31 s. All had 47 MB, and ended at healthy nodes.
+Such an upload needs its link for 19 of the round's 24 s, so whatever it loses before or by a move, the round loses too. On the third cluster the same trouble cost 1.3 s of the close. We did not trace the difference.
+We never had a server as bad as the first cluster's, so that round's 58 s has no counterpart.
+
+## The national slice
+
+These ran on 16 further servers of the fourth cluster, in the order of the columns. The limit was 98 s, and the hosts took 3%.
+
+| Short rounds | `b34e8924` | 0.10.1 | `35aa4224` |
+|---|---|---|---|
+| **Ready p99**, for a goal of 190 | **174.8** | **171.5** | **148.7** |
+| Sites have their receipts: half, 90%, the last | 59.5, 84.5, **141.9** | 48.6, 72.2, **132.8** | 49.8, 75.2, 100.9 |
+| Nodes have their results | 146.1, 147.1, 147.7 | 140.3, 144.5, 145.5 | 107.6, 115.6, 119.3 |
+| Sites are ready | 169.0, 171.1, 207.5 | 163.6, 166.4, 202.5 | 141.7, 144.2, 183.3 |
+| The nodes' cores until 90% are ready: computing, kernel, idle | 49%, 24%, 24% | 57%, 21%, 18% | 52%, 22%, 24% |
+| A node's CPU s: on the clock, in all | 388, 433 | 436, 467 | 343, 385 |
+
+0.10.1 already met the goal on these quiet hosts; it had taken 228 s on crowded ones. In the first column one upload came 40 s after all others. [Its slow link had probably passed for a fast one](bugs/slow-link-passes-for-a-fast-one.md), which the last column's commit mends.
+One round without such an upload does not prove that. The last sites to be ready are those on the slowest links, whose download needs 55 s.
+
+**The long rounds settle nothing.** 0.10.1 closed at 100 s and published at 148 s. `35aa4224`, with 43 machines of load in place of 40, closed at 118 s and published at 159 s. [One move of sums failed](bugs/slow-move-loses-its-sums.md) in its last 24 s.
+Neither run reached its checks. In the first, a real site's disk was too small. We ended the second 213 s after its publish, when by our estimate the slowest links still needed a minute; we did not confirm that nothing else held it.
+So a long round may be slower than it was.
+
+## What stands in the way
+
+- **Lossless: the cores.** The sums now end within 4 s of each other, but a node needs 188 CPU s, and its kernel and tunnel more. Until the publish that fills its four threads. The goal of 67 s needs a publish by 57 s, and so a quarter less work.
+  The float64 products alone take 77 CPU s or more, and [fewer multiplications lost](paired-products.md). Each byte also crosses TLS and a tunnel three times: from its site, to its second holder, and to its merger.
+- **Rounded: the largest uploads' links,** with 19.8 s of the 24 until the close. Then the downloads take 9 s for the slowest 1%, and 5.5 s on the median machine of the load, which is their limit.
+- **National: the cores, then the links.** The sums end 17 s after the close, and the downloads take 23 s for a limit of 14. No Zen 5 servers were to be had.
+- **The stand-in: [its one disk](stand-in.md).**
+
+## A model-run test of these changes
+
+A tester that had not written them slowed one or two of four real nodes. It killed and paused nodes, excluded sites, withdrew uploads and corrupted sums during 45 moves of sums, and moved 14 uploads. No version was wrong, and no round stalled.
+One rounded version was 5.1% off by eight probes, for a tolerance of 5%. It had no move, and was not checked in full. Not tried: etcd, power cuts, a rollback during a move, and a load balancer.
+
+Its leads, each seen once or only read:
+
+- Sites that can reach only one node are sent on all the same. 32 of them sent 787 MB in place of 348.
+- With a disk of 12 MB/s under both the one busy node and its SQLite file, that file stalled for over 30 s, and 17 of 20 pushes gave up.
+- If sums go to a second node and their move back fails, both may report them as done until a repeat begins.
+
+The simulator twice failed in a way that was not traced, on uncommitted versions of the rule for late uploads: once a node checked a part twice, and once a run timed out with a failure that it had not yet named.

@@ -416,3 +416,36 @@ These are single runs on 8 cores of a busy Xeon, of which the site got under hal
 
 `pull` writes and syncs every trained matrix, which is 137 GB for a 70B model, so its disk sets the pace. A `Learner` writes little, but reads 3 bytes a weight from its workspace for each version.
 `python -m benchmarks.pull --model 27b --layers 4 --mbit 100` times both on your machine, and `python -m benchmarks.operations` times an admin's operations.
+
+## Separate machines, as 0.10.1's manual gave them
+
+These ran on AMD EPYC VMs with AVX-512 VNNI, whose traffic went through tunnels that use their cores. Such machines differ in speed by up to a factor of two. In each row, both releases ran on the same ones.
+Each figure is one round, with no uploads and two versions kept. A short round moves the weights as about 200 steps of training do, and a long one as 1,000.
+
+- **National:** ten layers and 5,000 sites, on 16 servers of 4 cores, with 3 ledger hosts and 43 machines for the sites. [The journal](national-slice.md) has the command.
+  The hosts took a tenth of the servers' cores. Rows for turnaround had no real sites, whose decoding adds up to 4 s.
+  The rows for Zen 5 are of 0.10.0, and its short rounds also had [the first changes](where-the-time-goes.md#beside-090-on-the-same-machines) to the order of uploads, two of them with trial settings. Today's code has run only on Zen 4.
+- **Pilot:** four of the 8B model's 32 layers and 8 real sites. The server had an eighth of the target's: one core, 4 GiB and a disk of 15.6 MB/s. The links were scaled too.
+  Its newer figures are of 0.9.0, for which the disk was held to that rate only in the timed round, and the long round's was set free before its fold had ended.
+
+| Round | Ready p99, `54fc1d94` | Today | Floor | Goal | The fold has ended |
+|---|---|---|---|---|---|
+| National on Zen 4, short | 410 s | **228 s** | 97 s | 125 s | 262 s |
+| The same, with a node lost just after the close | Not run | **235 s** | 97 s | 140 s | 255 s |
+| National on Zen 4, long: turnaround p99 | Not run | **302 s** | 113 s | 160 s | 319 s |
+| National on Zen 5, short: turnaround p99 | Not run | 142 s, twice | 97 s | 125 s | 152 and 153 s |
+| The same, with a node lost just after the close | Not run | 149 and 151 s | 97 s | 140 s | 162 and 161 s |
+| National on Zen 5, long: turnaround p99 | Not run | 170 s | 112 s | 160 s | 187 s |
+| Pilot, short | 366 s | **67 s** | 57 s | 70 s | 578 s |
+| Pilot, long | 495 s | **82 s** | 68 s | 85 s | After 533 s |
+
+The pilot's slice shows what its slow disk costs. A slice of one core cannot show idle cores, so [the whole model](../docs/performance.md#a-pilot-on-one-machine) is the measure of the merge.
+
+The national slice misses all three goals, because its servers' cores are the limit. Until a short round's publish, a node needs 260 to 280 CPU seconds on Zen 5 and 485 on Zen 4, for a goal of 240.
+On Zen 4, 0.10.0 took 271 s for the long round, which is 31 s less than today's figure. One round each cannot tell a regression from the hosts' noise. The rows for Zen 4 also had a rule for repeats that is suspected of that, and that today's code lacks. The load's own processes were a limit in the round of `54fc1d94`.
+Between zones, a short round sent 121 to 157 GB with its fold, and a long one 154 GB. [The journal](where-the-time-goes.md#with-the-last-uploads-mended) shows where the time goes.
+
+With 0.7.0 and tiny matrices, 96 nodes on such servers took 58 s for a round of 5,000 uploads. When a third of them were away for a minute at the peak, the version was out 22 s after their return.
+The ledger sent its watchers 1.7 million events in that round.
+
+The last run of a whole model was of 0.5.0, with [2,000 sites and a 7B model on 64 nodes](#050-at-the-full-size).

@@ -13,7 +13,9 @@ The goals of 12 s and of 0.4 of 0.10.1's time are missed. [The disk stands in th
 | Before, `468a0504` | 24.4 and 38.1; 27.0 and 65.6 |
 | After | 20.0 and 27.4; 25.7 and 28.6; 24.0 and 34.8 |
 
-The first run after lacks the change to leases. These did not run in turns, and the hosts stole from 0 to 11 cores. In the last run the disk fell to 0.06 GB/s for 6 s. Each column below is one round 2.
+Three turns of `682e6ff3` and `de3e5ce2`, with new seeds, gave a ready p99 in round 2 of 32.7, 44.0 and 43.5 s against 25.6, 27.7 and 31.5. That is 0.64 by their medians.
+
+In the table, the first run after lacks the change to leases. These did not run in turns, and the hosts stole from 0 to 11 cores. In the last run the disk fell to 0.06 GB/s for 6 s. Each column below is one round 2.
 
 | | Before | Before, the worse | After |
 |---|---|---|---|

@@ -8,7 +8,7 @@ Four full runs in a row each failed on a test that fails only now and then. This
 |---|---|---|
 | `ops/test_steering.py`, a draw beside paused sites, in CI | [The first draw was made on an old view](bugs/first-draw-on-an-old-view.md). | The product was mended. |
 | `simulation/test_rival_heads.py`, in CI | [The simulator ran a real thread](bugs/simulator-ran-a-real-thread.md). | The simulator was mended. |
-| `ledger/test_contract.py`, the racing writers and the concurrent commits, on crowded cores | Each began with over a hundred TLS handshakes at once, which timed out before any write was sent. | They open their connections eight at a time first. No limit changed. In turns under the same load, 6 of 6 failed before, and 2 of 6 after. |
+| `ledger/test_contract.py`, the racing writers and the concurrent commits, on crowded cores | Each began with over a hundred TLS handshakes at once, which timed out before any write was sent. | Nothing. Opening the connections first took the failures under that load from 6 of 6 to 2 of 6, but it changed the workload, so a reviewer took it back. |
 
 Three more were found by reading, and have not been seen to fail:
 
@@ -35,5 +35,10 @@ The likely cause is that Linux shares cores among sessions. `up` gives each node
 
 ## What remains
 
-- `simulation/test_handovers.py` demands that moves save 15% of a round with cut matrices. It failed once in CI. It repeats exactly, but holds on only three of six seeds, so any change to the nodes can turn it.
+- `simulation/test_handovers.py` demands that moves save 15% of a round with cut matrices. It failed once in CI, on `86d5c4fe`, where it held on three of six seeds. After later changes to the moves it holds on all six, so a reviewer restored it. A change to the nodes can still turn it, like the ratios of `test_slow_downloads.py` and `test_last_results.py`.
 - A ledger client whose 64 calls all wait for new connections gives each up after 1.5 s, and begins them all again at the next member. A starved test stayed in that state for 60 s. A node has only a few calls in flight.
+
+## The review of changed tests
+
+A reader who had written none of them checked every existing test that changed with the work on slow machines. Four had become weaker, and are restored: those two, a case of the integer products, and the patch that sends uploads on, which had moved none in 24 seeds.
+Two are accepted with a caveat. `test_rival_heads.py` now gets up to 30 rounds to meet both of its cases, and the simulator's switch for detection also turns off the sending on of late uploads.

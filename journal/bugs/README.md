@@ -1149,6 +1149,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Each search for a receipt reads the volumes for itself](searches-for-receipts-read-alone.md)
 - [One slow archive shuts out all others](slow-archive-shuts-out-others.md)
 - [A slow node keeps the uploads that it has begun to check](slow-node-keeps-begun-uploads.md)
+- [A move that runs past its time loses its sums at both ends](slow-move-loses-its-sums.md)
 - [A slow link passed for a fast one, and was checked last](slow-link-passes-for-a-fast-one.md)
 - [An upload began again from nothing because its start lay on slow nodes](slow-holder-loses-a-long-start.md)
 - [A receipt waited for the disk of a node that had stepped aside](receipt-waits-at-a-degraded-node.md)
