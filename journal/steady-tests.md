@@ -8,6 +8,7 @@ Four full runs in a row each failed on a test that fails only now and then. This
 |---|---|---|
 | `ops/test_steering.py`, a draw beside paused sites, in CI | [The first draw was made on an old view](bugs/first-draw-on-an-old-view.md). | The product was mended. |
 | `simulation/test_rival_heads.py`, in CI | [The simulator ran a real thread](bugs/simulator-ran-a-real-thread.md). | The simulator was mended. |
+| `verify/test_trials.py`, two processes under FSDP, in CI | It took a free port from the range of outgoing connections, let it go, and listened there after a model had loaded. Another socket had it by then. | It and `verify/test_run.py` take their ports below that range, as the clusters do. |
 | `ledger/test_contract.py`, the racing writers and the concurrent commits, on crowded cores | Each began with over a hundred TLS handshakes at once, which timed out before any write was sent. | Nothing. Opening the connections first took the failures under that load from 6 of 6 to 2 of 6, but it changed the workload, so a reviewer took it back. |
 
 Three more were found by reading, and have not been seen to fail:

@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 from functools import partial
@@ -14,6 +13,7 @@ import torch
 import transformers
 
 from exactmerge import Admin, Refused, Site
+from exactmerge.deploy.ports import take_ports
 from exactmerge.formats.proof import PROOF_FILE
 from exactmerge.formats.upload import Cover
 from exactmerge.verify import proofs, switch
@@ -46,8 +46,7 @@ def site(cluster, tmp_path, monkeypatch):
 
 
 def train(launcher):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        words = LAUNCHERS[launcher].format(port=free.getsockname()[1]).split()
+    words = LAUNCHERS[launcher].format(port=take_ports(1)[0]).split()
     return run("--from", "the site's", "--", PYTHON, *words, training.__file__, "original")
 
 

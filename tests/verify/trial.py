@@ -7,12 +7,12 @@ import multiprocessing.connection
 import os
 import secrets
 import shutil
-import socket
 import subprocess
 import traceback
 from pathlib import Path
 
 from exactmerge import Admin, Refused, Site
+from exactmerge.deploy.ports import take_ports
 from exactmerge.verify.judging import judge_folder
 from exactmerge.verify.pulls import pull_in
 from tests.verify.training import loop, pulled
@@ -105,8 +105,8 @@ class Trial:
 
     def train(self, script, processes=1, verified=(0, 1)):
         """As under `exactmerge run`, in the processes that are `verified`."""
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free.getsockname()[1]), "GLOO_SOCKET_IFNAME": "lo"}
+        port = take_ports(1)[0] if processes > 1 else None
+        group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port), "GLOO_SOCKET_IFNAME": "lo"}
 
         def train(rank):
             if processes > 1:
