@@ -49,6 +49,7 @@ The ratio is lenient: uploads that move late make every node late. And 0.10.1 do
 The healthy run moved 2 of 256 uploads. With half a core, 58 moved in three rounds and their warm-up, and the nodes synced about as much as before.
 
 The earlier script, with six nodes, ran twice beside its control on a host that withheld many of its cores. Its worst rounds gave 1.56 and 1.37 for a limit of 1.5, but the control's gave 1.90. All three were first rounds, at the same time. That settles nothing.
+On a quiet machine and the final code, its worst of four rounds gave 1.23, and its control 1.02. That is one run, and 0.10.1 passes about half of them.
 
 ## The simulator
 
